@@ -1,7 +1,43 @@
 //! What a table may lack when its VM arrives at a new grant.
+//!
+//! A table is complete only if it descends from that of the last epoch whose gate may have been open for its guest. The view says
+//! since which epoch that is this host, and which host it was before. See journal/table-descent.md.
 
-use epochwall_protocol::messages::{Arrival, GrantState, GrantView, VmView};
-use epochwall_protocol::{Epoch, Revision, SessionId};
+use std::fmt;
+
+use epochwall_policy::Id;
+use epochwall_protocol::messages::{Arrival, FirstArrival, GrantState, GrantView, VmView};
+use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
+
+/// Why a table lacks flows that no host will deliver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LossCause {
+    LostTable,
+    UnavailableTable,
+    Restore,
+    /// The guest is most likely new, so only the rules since the start of this history count.
+    UnknownGuest(HistoryId),
+}
+
+impl fmt::Display for LossCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::LostTable => "an earlier session may have forwarded for the guest, and its table is lost",
+            Self::UnavailableTable => "the guest may be running, and no host delivers the table of its last epoch",
+            Self::Restore => "this host's table is from before a restore, which may have lost a move of the guest",
+            Self::UnknownGuest(_) => "a restore that is not reconciled may have lost the guest's move to this host",
+        })
+    }
+}
+
+/// What a table needs of the other hosts that have held an earlier grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PeerTables {
+    /// None of them has forwarded for the guest since this host has.
+    Unneeded,
+    /// The table has a late gap until that of [`find_previous_host`] has arrived.
+    Required,
+}
 
 /// How a kept table differs from the VM's connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -10,7 +46,7 @@ pub(super) enum Staleness {
     Current,
     /// Another host may have reversed a TCP connection. The table lacks no flow: a source sends them, or the guest has none.
     Outdated,
-    /// The table is outdated, and may lack flows that no host will send.
+    /// The table is outdated, and may lack flows that at most the guest's previous host will send.
     OutdatedWithLoss,
 }
 
@@ -65,6 +101,27 @@ pub(super) fn resolve_arrival(view: &VmView, own: &GrantView, table_epoch: Optio
 /// Whether another host holds a grant before `own`, and so sends its table.
 pub(super) fn has_source(view: &VmView, own: &GrantView) -> bool {
     view.list_predecessors(own.epoch).next().is_some()
+}
+
+/// Returns the host that the guest of `own` has come from, and that host's last epoch, if it may still deliver its table.
+pub(super) fn find_previous_host<'a>(view: &'a VmView, own: &GrantView) -> Option<&'a (Id, Epoch)> {
+    view.origin
+        .as_ref()?
+        .previous_host
+        .as_ref()
+        .filter(|_| matches!(own.state, GrantState::Pending | GrantState::Active))
+}
+
+/// Whether the guest of `own` was on this host before a reboot that has followed `boot_revision`.
+pub(super) fn has_ended_with_boot(view: &VmView, own: &GrantView, boot_revision: Option<Revision>) -> bool {
+    let since = match (view.origin.as_ref(), *view.arrival) {
+        _ if own.state == GrantState::Staged => None,
+        (Some(origin), _) => Some(origin.since),
+        // The epoch may have been only staged then, with its guest on the source.
+        (None, None | Some(Arrival::Migration | Arrival::Return(_, FirstArrival::Migration))) => None,
+        (None, Some(_)) => Some(own.epoch.to_revision()),
+    };
+    since.is_some_and(|since| Some(since) <= boot_revision)
 }
 
 /// Returns a revision since which the VM has existed.

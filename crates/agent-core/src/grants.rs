@@ -8,8 +8,10 @@ use epochwall_protocol::messages::{GrantView, Handoff, HandoffResult, Peer, VmVi
 use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
 use serde::{Deserialize, Serialize};
 
+use super::arrivals::{LossCause, PeerTables, find_previous_host};
 use super::hosted_vms::HostedVm;
 use super::predecessors::Predecessors;
+use super::tables::ConnectionTableRecord;
 use super::{Agent, AgentAction, RuleIndex, TABLE_DELIVERY_TIMEOUT};
 
 /// After this long without a confirmation, the source lets the log activate the target.
@@ -73,31 +75,38 @@ pub(super) struct Transfer {
 }
 
 impl GrantTracker {
-    /// `inherited` is what an earlier session knew, whose view may have had hosts that this one lacks, and which may
+    /// The label of `table` has what an earlier session knew, whose view may have had hosts that this one lacks, and which may
     /// have received their tables.
-    fn track_predecessors(&mut self, view: &VmView, own: &GrantView, inherited: Option<&Predecessors>, now: Time) {
-        if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
-            let earlier = inherited.filter(|inherited| inherited.epoch < own.epoch);
-            let inherited = inherited.filter(|inherited| inherited.epoch == own.epoch);
-            self.predecessors.undecided_target = inherited.and_then(|inherited| inherited.undecided_target.clone());
-            self.predecessors.loss_deadline = inherited.and_then(|inherited| inherited.loss_deadline);
-            self.predecessors.staged_epoch = match inherited {
-                Some(inherited) => inherited.staged_epoch,
-                None if own.state == Staged => Some(own.epoch),
-                None => self.transfer.as_ref().map(|transfer| transfer.epoch),
+    fn track_predecessors(&mut self, view: &VmView, own: &GrantView, table: &ConnectionTableRecord, now: Time) {
+        let (inherited, previous_host) = (table.get_predecessors(), find_previous_host(view, own));
+        if self.predecessors.epoch != own.epoch && inherited.epoch == own.epoch {
+            self.predecessors = inherited.clone();
+        } else if self.predecessors.epoch != own.epoch {
+            let peer_tables = table.get_peer_tables(own.epoch);
+            self.predecessors = Predecessors::new(own.epoch);
+            self.predecessors.staged_epoch = match own.state {
+                Staged => Some(own.epoch),
+                _ => self.transfer.as_ref().map(|transfer| transfer.epoch),
             };
-            self.predecessors.hosts = match inherited {
-                Some(inherited) => inherited.hosts.clone(),
-                None => {
-                    // An abort removes the grant of a target without a session at once.
-                    let released = self.transfer.iter().filter(|transfer| transfer.released_at.is_some());
-                    let hosts = view.list_predecessors(own.epoch).chain(released.map(|transfer| &transfer.peer.host));
-                    hosts.map(|host| (host.clone(), None)).collect()
-                }
-            };
-            if let Some(earlier) = earlier {
-                self.predecessors.inherit_missing_entries(earlier, own.state == Staged, now);
+            if peer_tables.is_none() {
+                // An abort removes the grant of a target without a session at once.
+                let released = self.transfer.iter().filter(|transfer| transfer.released_at.is_some());
+                let hosts = view.list_predecessors(own.epoch).chain(released.map(|transfer| &transfer.peer.host));
+                self.predecessors.hosts = hosts.map(|host| (host.clone(), None)).collect();
             }
+            if inherited.epoch < own.epoch {
+                self.predecessors.inherit_missing_entries(inherited, own.state == Staged, now);
+            }
+            if let (Some(PeerTables::Required), Some(previous_host)) = (peer_tables, previous_host) {
+                self.predecessors.hosts.remove(&previous_host.0);
+                self.predecessors.require_table(previous_host);
+            }
+        }
+        // After the cutover, a source that has lost its session sends the table that it has saved.
+        if let Some(source @ (host, _)) = previous_host
+            && self.predecessors.hosts.get(host).is_some_and(|deadline| deadline.is_none_or(|time| time.is_zero()))
+        {
+            self.predecessors.require_table(source);
         }
         let is_cut_over =
             |epoch| view.grants.iter().any(|grant| grant.epoch == epoch && matches!(grant.state, Pending | Active));
@@ -252,8 +261,12 @@ impl<I: RuleIndex> Agent<I> {
         let Some(vm) = self.vms.get_mut(&handoff.vm).filter(|_| admission == TransferAdmission::Accepted) else {
             return admission;
         };
+        if handoff.caveats.is_outdated && vm.grants.predecessors.get_required(sender).is_some() {
+            let (vm, cause) = (handoff.vm.clone(), LossCause::UnavailableTable);
+            self.actions.push_back(AgentAction::RecordLoss { vm, time: now, cause });
+        }
         if vm.grants.predecessors.is_earlier_epoch(handoff.epoch) {
-            vm.grants.predecessors.record_delivery(sender, handoff.caveats, now);
+            vm.grants.predecessors.record_delivery(sender, handoff, now);
             self.deferred_actions.push(AgentAction::ConfirmHandoff(link));
             self.update_table_label(&handoff.vm);
             self.reconcile(now);
@@ -267,7 +280,7 @@ impl<I: RuleIndex> Agent<I> {
             vm.grants.minimum_version = vm.grants.minimum_version.max(handoff.version);
         }
         vm.grants.handoff_link = Some(link);
-        vm.grants.predecessors.record_delivery(sender, handoff.caveats, now);
+        vm.grants.predecessors.record_delivery(sender, handoff, now);
         self.update_table_label(&handoff.vm);
         self.reconcile(now);
         TransferAdmission::Accepted
@@ -321,7 +334,8 @@ impl<I: RuleIndex> Agent<I> {
     pub(super) fn follow_grants(&mut self, id: &Id, now: Time) {
         let current_version = self.vms[id].versions.get_current_version(&self.vms.shared);
         let vm = self.vms.get_mut(id).expect("the caller names a hosted VM");
-        if let Some(epoch) = vm.grants.find_inherited_epoch(&vm.view) {
+        let table_epoch = self.table_records.get(id).map(|record| record.epoch);
+        if let Some(epoch) = vm.grants.find_inherited_epoch(&vm.view).filter(|&epoch| table_epoch == Some(epoch)) {
             // The release below hands the table on before any gate can open.
             vm.grants.permitted_epoch = Some(epoch);
             vm.grants.minimum_version = current_version;
@@ -339,7 +353,7 @@ impl<I: RuleIndex> Agent<I> {
             grants.minimum_version = stated_version.min(current_version);
             grants.permitted_epoch.get_or_insert(own.epoch);
         }
-        grants.track_predecessors(view, own, self.table_records.get(id).map(|record| record.get_predecessors()), now);
+        grants.track_predecessors(view, own, &self.table_records[id], now);
         let successor = view.find_successor().filter(|_| grants.permitted_epoch.is_some());
         let target = successor.and_then(|grant| Some((grant.epoch, grant.peer.as_ref()?)));
         match (target, &grants.transfer) {

@@ -41,6 +41,7 @@ use std::sync::Arc;
 use epochwall_classifier::SetBindings;
 use epochwall_policy::{Id, RevocationRecord, RuleDelta, RuleSet, VmIdentity};
 
+pub use self::arrivals::LossCause;
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
 pub use self::completed_releases::CompletedReleases;
@@ -186,6 +187,7 @@ pub enum AgentAction<I> {
     RecordLoss {
         vm: Id,
         time: Time,
+        cause: LossCause,
     },
     /// The VM's rules before `revision` may have allowed flows that no revocation record has.
     RecordUnknownRules {
@@ -236,8 +238,10 @@ pub struct Agent<I> {
     inherited_sources: staged_sources::InheritedSources,
     completed_releases: CompletedReleases,
     recent_outcomes: migration_outcomes::RecentOutcomes,
-    /// The guests of the grants through this revision have ended with the host's previous boot.
-    previous_boot_revision: Revision,
+    /// The guests that were here at this revision have ended with the host's previous boot.
+    previous_boot_revision: Option<Revision>,
+    /// The history of the last view, and the time of this process's first view in it.
+    history_start: (HistoryId, Time),
     table_loss: Option<lost_tables::TableLoss>,
     /// This process's previous session, and the last revision that it received. Unlike an inherited position, it does not lag.
     previous_session: Option<(SessionKey, Revision)>,
@@ -290,7 +294,8 @@ impl<I: RuleIndex> Agent<I> {
             inherited_sources: Default::default(),
             completed_releases: CompletedReleases::default(),
             recent_outcomes: Default::default(),
-            previous_boot_revision: Revision::ZERO,
+            previous_boot_revision: None,
+            history_start: (0, now),
             table_loss: None,
             previous_session: None,
             table_deadline: None,

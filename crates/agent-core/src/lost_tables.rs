@@ -39,6 +39,22 @@ impl<I: RuleIndex> Agent<I> {
         self.table_loss = Some(TableLoss { time: now, may_store_lack_guests: true, unproven_revision: None });
     }
 
+    /// Says that this is the first process since the host's boot. Call it after [`Self::inherit_position`].
+    pub fn record_reboot(&mut self) {
+        let position = self.abandoned_session.as_ref().map(|session| session.position);
+        self.inherit_previous_boot_revision(position.map_or(Revision::ZERO, |position| position.revision));
+    }
+
+    /// Returns a revision that the host had received before its boot, until a session of this boot has had a view. Keep it with
+    /// [`Self::has_every_table`], for [`Self::inherit_previous_boot_revision`].
+    pub fn get_previous_boot_revision(&self) -> Option<Revision> {
+        self.previous_boot_revision
+    }
+
+    pub fn inherit_previous_boot_revision(&mut self, revision: Revision) {
+        self.previous_boot_revision = Some(revision);
+    }
+
     /// Call this with each whole state that offers a session, before that replaces the inherited position.
     pub(super) fn record_offered_era(&mut self, history: HistoryId, lineage: &Lineage) {
         let position = self.abandoned_session.as_ref().map(|session| session.position);

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
-use epochwall_protocol::messages::TableCaveats;
+use epochwall_protocol::messages::{Handoff, TableCaveats};
 use epochwall_protocol::{Epoch, Revision, Time};
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +25,39 @@ pub(super) struct Predecessors {
     fence_revision: Option<Revision>,
     /// The host and staged epoch that `epoch` was released to, until the cutover. An abort makes that host a predecessor.
     pub undecided_target: Option<(Id, Epoch)>,
+    required: Extension<Box<RequiredTable>, { tags::REQUIRED_TABLE }>,
+}
+
+/// The table of the last epoch whose gate may have been open before this host's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RequiredTable {
+    host: Id,
+    /// What `host` has sent for an earlier epoch may lack later flows.
+    pub last_epoch: Epoch,
+    /// The epoch at which this host has followed it.
+    pub next_epoch: Epoch,
 }
 
 impl Predecessors {
+    pub fn new(epoch: Epoch) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+
+    /// Awaits the table that `host` had at `last_epoch`. That table has every earlier flow or a gap, also if `host` was fenced.
+    pub fn require_table(&mut self, (host, last_epoch): &(Id, Epoch)) {
+        let (deadline, loss_deadline) = (self.hosts.entry(host.clone()).or_default(), self.loss_deadline.take());
+        if *deadline == Some(Time::ZERO) {
+            *deadline = loss_deadline;
+        }
+        self.staged_epoch = Some(self.staged_epoch.map_or(*last_epoch, |epoch| epoch.min(*last_epoch)));
+        let required = RequiredTable { host: host.clone(), last_epoch: *last_epoch, next_epoch: self.epoch };
+        *self.required = Some(Box::new(required));
+    }
+
+    pub fn get_required(&self, host: &Id) -> Option<&RequiredTable> {
+        self.required.as_deref().filter(|required| required.host == *host)
+    }
+
     /// Adds what the table still lacked at its `earlier` epoch, and the target of a migration that was aborted since.
     pub fn inherit_missing_entries(&mut self, earlier: &Self, is_staged: bool, now: Time) {
         let mut add_host = |host: &Id, deadline| _ = self.hosts.entry(host.clone()).or_insert(deadline);
@@ -41,6 +72,7 @@ impl Predecessors {
                 add_host(host, *deadline);
                 late_epoch = earlier.staged_epoch;
             }
+            *self.required = earlier.required.0.clone().filter(|required| self.hosts.contains_key(&required.host));
             self.loss_deadline = earlier.loss_deadline.filter(|&deadline| now < deadline);
             late_epoch = late_epoch.or(self.loss_deadline.and(earlier.staged_epoch));
         }
@@ -65,9 +97,13 @@ impl Predecessors {
         self.staged_epoch.is_some_and(|staged_epoch| staged_epoch <= epoch) && epoch < self.epoch
     }
 
-    pub fn record_delivery(&mut self, sender: &Id, caveats: TableCaveats, now: Time) {
+    pub fn record_delivery(&mut self, sender: &Id, handoff: &Handoff, now: Time) {
+        if self.get_required(sender).is_some_and(|required| handoff.epoch < required.last_epoch) {
+            return;
+        }
+        self.required.take_if(|required| required.host == *sender);
         self.hosts.remove(sender);
-        if let Some((epoch, remaining_time)) = caveats.missing_entries {
+        if let Some((epoch, remaining_time)) = handoff.caveats.missing_entries {
             self.hosts.insert(sender.clone(), Some(now + remaining_time.min(TABLE_DELIVERY_TIMEOUT)));
             self.staged_epoch = Some(self.staged_epoch.map_or(epoch, |own| own.min(epoch)));
         }

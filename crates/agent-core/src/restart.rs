@@ -44,6 +44,7 @@ pub struct SavedAgent {
     outage: OutageMeter,
     records: Extension<SavedRecords, { tags::SAVED_RECORDS }>,
     table_loss: Extension<TableLoss, { tags::SAVED_TABLE_LOSS }>,
+    previous_boot_revision: Extension<Revision, { tags::SAVED_BOOT_REVISION }>,
     /// Encoded separately.
     #[serde(skip)]
     pub additions: SavedAdditions,
@@ -108,6 +109,7 @@ impl<I: RuleIndex> Agent<I> {
             outage: self.outage.clone(),
             records: Extension(self.session.as_ref().map(|_| (self.cache.list_records(), self.timelines.clone()))),
             table_loss: Extension(self.table_loss),
+            previous_boot_revision: Extension(self.previous_boot_revision),
             additions: SavedAdditions {
                 predecessors: self.vms.iter().map(|(id, vm)| (id.clone(), vm.grants.predecessors.clone())).collect(),
                 table_states: self
@@ -145,6 +147,7 @@ impl<I: RuleIndex> Agent<I> {
         agent.reported_description = HostDescription::from_zone(agent.config.zone.clone());
         (agent.session, agent.table_records, agent.outage) = (saved.session, saved.table_records, saved.outage);
         agent.table_loss = saved.table_loss.0;
+        agent.previous_boot_revision = saved.previous_boot_revision.0;
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
         let SavedAdditions {
             mut predecessors,

@@ -3,6 +3,8 @@
 //! A table is dropped only once the next host has confirmed its copy, or its VM has left. It never passes to another VM
 //! with the same id.
 
+mod assignment;
+
 use std::time::Duration;
 
 use epochwall_encoding::{Extension, tags};
@@ -12,9 +14,7 @@ use epochwall_protocol::messages::{Arrival, FirstArrival, GrantState, GrantView,
 use epochwall_protocol::{Epoch, HistoryId, LinkId, Revision, Time};
 use serde::{Deserialize, Serialize};
 
-use super::arrivals::{
-    KeptTable, Staleness, get_existence_revision, has_source, may_have_connections, resolve_arrival,
-};
+use super::arrivals::{PeerTables, get_existence_revision, resolve_arrival};
 use super::predecessors::Predecessors;
 use super::session::Session;
 use super::{Agent, AgentAction, RuleIndex};
@@ -44,6 +44,10 @@ pub struct TableLabel {
     relay: Option<Delivery>,
     /// This host had the right to forward at `epoch` in its last view of `history`. Release 0.3 does not say.
     is_permitted: Extension<bool, { tags::TABLE_IS_PERMITTED }>,
+    /// The target of a migration that may be undecided, and that this host has not released the VM to.
+    target: Extension<Peer, { tags::TABLE_TARGET }>,
+    /// The table was its guest's at a restore, and has only been staged since. The guest may still run here.
+    has_restored_guest: Extension<(), { tags::TABLE_HAS_RESTORED_GUEST }>,
 }
 
 impl TableLabel {
@@ -54,6 +58,16 @@ impl TableLabel {
 
     fn is_permitted(&self) -> bool {
         *self.is_permitted == Some(true)
+    }
+
+    /// Whether the table awaits no entries, and provably has not been released to an undecided migration.
+    fn lacks_no_peer_entries(&self, now: Time) -> bool {
+        self.is_unreleased() && self.get_delivery_deadline().is_none_or(|deadline| now >= deadline)
+    }
+
+    fn is_unreleased(&self) -> bool {
+        // A table of release 0.2 has no `existence_revision`, and no record of a release.
+        self.existence_revision.is_some() && self.predecessors.undecided_target.is_none()
     }
 
     /// Whether the next host has the guest and the table, and this copy waits only for late entries to pass on.
@@ -76,7 +90,7 @@ impl TableLabel {
 
     /// Whether this host may still deliver the table to one that forwards without it.
     pub fn may_deliver_table(&self) -> bool {
-        self.delivery.is_some() || self.relay.is_some() || self.source.is_some()
+        self.delivery.is_some() || self.relay.is_some() || self.source.is_some() || self.target.is_some()
     }
 
     /// Whether an abort can still return the VM to the table that its source has kept.
@@ -123,9 +137,10 @@ pub(super) struct TableState {
     is_orphan: bool,
     /// Set by the first view that lacks an orphan's VM.
     orphan_deadline: Option<Time>,
-    /// The placement that has taken over this table from before a restore. Forgetting it can only cause a gap.
+    /// What the table needs of the tables that peers send for an epoch. The predecessors take it over in the same event, so
+    /// forgetting it can only cause a gap.
     #[serde(skip)]
-    restored_epoch: Option<Epoch>,
+    peer_tables: Option<(Epoch, PeerTables)>,
 }
 
 impl ConnectionTableRecord {
@@ -137,11 +152,24 @@ impl ConnectionTableRecord {
         &self.state.label.predecessors
     }
 
+    pub fn get_peer_tables(&self, epoch: Epoch) -> Option<PeerTables> {
+        self.state.peer_tables.filter(|&(own, _)| own == epoch).map(|(_, peer_tables)| peer_tables)
+    }
+
+    /// Whether the guest may have stayed here since a restore, whatever the restored store says.
+    fn may_have_restored_guest(&self, history: HistoryId) -> bool {
+        let label = &self.state.label;
+        label.has_restored_guest.is_some() || self.is_from_other_history(history) && label.is_permitted()
+    }
+
     /// A table passes to a newer epoch if one view shows both, which a reused VM id cannot. Without such a view, it passes
-    /// only if it may have connections that no other host has. The source of a staged grant has them all.
+    /// only if it may have connections that no other host has. The source of a staged grant has them all, unless a restore has
+    /// returned the VM there.
     fn belongs_to(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
         let TableState { label, is_orphan, .. } = &self.state;
-        let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
+        let is_only_copy = label.delivery.is_some()
+            || *is_orphan && own.state != GrantState::Staged
+            || *is_orphan && self.may_have_restored_guest(history);
         !self.is_from_other_history(history) && view.find_own_grant(self.epoch).is_some()
             || is_only_copy && label.is_same_vm(view) && !self.is_replaced_by_restore(history, view)
             || self.is_claimed(history, view, own)
@@ -168,7 +196,8 @@ impl ConnectionTableRecord {
 
     /// A reconciliation can still give this host the VM of a table from before a restore.
     fn get_orphan_retention(&self, history: HistoryId) -> Duration {
-        if self.is_from_other_history(history) { TABLE_DELIVERY_TIMEOUT } else { ORPHAN_RETENTION }
+        let is_restored = self.is_from_other_history(history) || self.may_have_restored_guest(history);
+        if is_restored { TABLE_DELIVERY_TIMEOUT } else { ORPHAN_RETENTION }
     }
 
     fn list_deadlines(&self) -> impl Iterator<Item = Time> {
@@ -179,11 +208,7 @@ impl ConnectionTableRecord {
     /// Returns whether an earlier session had the VM, and provably has not released it to an undecided migration.
     fn is_unreleased_orphan(&self, history: HistoryId) -> bool {
         let TableState { label, is_orphan, .. } = &self.state;
-        // A table of release 0.2 has no `existence_revision`, and no record of a release.
-        *is_orphan
-            && label.history == history
-            && label.existence_revision.is_some()
-            && label.predecessors.undecided_target.is_none()
+        *is_orphan && label.history == history && label.is_unreleased()
     }
 
     pub fn has_relay(&self) -> bool {
@@ -203,25 +228,31 @@ impl<I: RuleIndex> Agent<I> {
         self.reconcile(now);
     }
 
-    /// Says that this is the first process since the host's boot. Call it after [`Self::inherit_position`].
-    pub fn record_reboot(&mut self) {
-        self.previous_boot_revision =
-            self.abandoned_session.as_ref().map_or(Revision::ZERO, |session| session.position.revision);
-    }
-
     pub fn get_table_label(&self, vm: &Id) -> Option<&TableLabel> {
         self.table_records.get(vm).map(|record| &record.state.label)
     }
 
-    /// Whether `epoch` is a reconciliation of `vm`, or a placement on the host that has its table from before a restore. The
-    /// previous host then has only a loss or stale entries: either the guest has stayed here, or it starts here without connections.
-    pub fn has_restored_table(&self, vm: &Id, epoch: Epoch) -> bool {
+    /// Whether a table that a peer sends for `epoch` of `vm` has only a loss or stale entries: either the guest has stayed here, or
+    /// it starts here without connections.
+    pub fn is_peer_table_unneeded(&self, vm: &Id, epoch: Epoch) -> bool {
         let is_reconciled = |view: &VmView| match *view.arrival {
             Some(Arrival::Return(first_epoch, FirstArrival::Reconciliation)) => first_epoch == epoch,
             arrival => arrival == Some(Arrival::Reconciliation) && view.find_own_grant(epoch).is_some(),
         };
         self.vms.get(vm).is_some_and(|vm| is_reconciled(&vm.view))
-            || self.table_records.get(vm).is_some_and(|record| record.state.restored_epoch == Some(epoch))
+            || self
+                .table_records
+                .get(vm)
+                .is_some_and(|record| record.get_peer_tables(epoch) == Some(PeerTables::Unneeded))
+    }
+
+    /// Returns the epoch for which the table counts that `sender` names with `epoch`. No host has forwarded between the guest's
+    /// previous one and this one, so that host's last table is as current as a handoff.
+    pub fn resolve_table_epoch(&self, sender: &Id, vm: &Id, epoch: Epoch) -> Epoch {
+        let required = self.table_records.get(vm).and_then(|record| record.get_predecessors().get_required(sender));
+        required
+            .filter(|required| required.last_epoch <= epoch)
+            .map_or(epoch, |required| required.next_epoch.max(epoch))
     }
 
     /// Gives this process the label and the unconfirmed handoff of an earlier one.
@@ -247,11 +278,7 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Call this when a view has changed.
     pub(super) fn update_table_records(&mut self, now: Time) {
-        let Some(&Session { key: SessionKey { history, id: session_id }, era, previous_end, .. }) =
-            self.session.as_ref()
-        else {
-            return;
-        };
+        let Some(&Session { key: SessionKey { history, .. }, era, .. }) = self.session.as_ref() else { return };
         let (mut obsolete_deliveries, mut returns, mut departed_vms) = (Vec::new(), Vec::new(), Vec::new());
         for (id, record) in &mut self.table_records {
             let own = self.vms.get(id).and_then(|vm| vm.view.get_newest_own_grant());
@@ -262,15 +289,16 @@ impl<I: RuleIndex> Agent<I> {
                 if record.state.label.history == history && record.state.label.is_permitted() {
                     departed_vms.push(id.clone());
                 }
+                record.state.is_orphan |= record.state.label.has_restored_guest.is_some();
                 if record.state.is_orphan {
                     let deadline = now + record.get_orphan_retention(history);
+                    let is_first_view = record.state.orphan_deadline.is_none();
                     record.state.orphan_deadline.get_or_insert(deadline);
                     let label = &mut record.state.label;
-                    if let Some(source) =
-                        label.source.take().filter(|_| label.history == history && label.delivery.is_none())
-                    {
+                    let peer = label.source.take().or_else(|| label.target.0.clone().filter(|_| is_first_view));
+                    if let Some(peer) = peer.filter(|_| label.history == history && label.delivery.is_none()) {
                         returns.push((
-                            source,
+                            peer,
                             Handoff {
                                 history,
                                 vm: id.clone(),
@@ -293,81 +321,12 @@ impl<I: RuleIndex> Agent<I> {
                 obsolete_deliveries.push(id.clone());
             }
         }
-        for (id, vm) in self.vms.iter() {
-            let Some(own) = vm.view.get_newest_own_grant() else { continue };
-            let record = self.table_records.get_mut(id);
-            let (arrival, arrival_epoch) = resolve_arrival(&vm.view, own, record.as_ref().map(|record| record.epoch));
-            match record {
-                Some(record) if record.belongs_to(history, &vm.view, own) => {
-                    let is_from_other_history = record.is_from_other_history(history);
-                    let is_permitted = match is_from_other_history {
-                        true => record.state.label.is_permitted(),
-                        false => vm.grants.permitted_epoch == Some(record.epoch),
-                    };
-                    let is_late = record.state.label.get_delivery_deadline().is_some();
-                    let table = KeptTable { epoch: record.epoch, is_from_other_history, is_permitted, is_late };
-                    let staleness = table.compute_staleness(&vm.view, own);
-                    if is_from_other_history && arrival == Some(Arrival::Placement) {
-                        record.state.restored_epoch = Some(arrival_epoch);
-                    }
-                    if staleness != Staleness::Current {
-                        self.actions.push_back(AgentAction::MarkOutdated { vm: id.clone(), epoch: own.epoch });
-                    }
-                    if staleness == Staleness::Current && is_from_other_history {
-                        let (vm, epoch) = (id.clone(), record.epoch);
-                        self.actions.push_back(AgentAction::ConfirmRestoredTable { vm, epoch, history });
-                    }
-                    if staleness == Staleness::OutdatedWithLoss {
-                        self.actions.push_back(AgentAction::RecordLoss { vm: id.clone(), time: now });
-                    }
-                    record.epoch = own.epoch;
-                    (record.state.is_orphan, record.state.orphan_deadline) = (false, None);
-                }
-                record => {
-                    // Only a placement that no earlier session of this boot can have seen starts a guest without flows.
-                    let has_loss = match own.state {
-                        GrantState::Staged => !has_source(&vm.view, own),
-                        _ if own.epoch <= Epoch::from_revision(self.previous_boot_revision) => false,
-                        _ => {
-                            may_have_connections(&vm.view, own, arrival, session_id)
-                                || arrival_epoch.to_revision() < previous_end.unwrap_or(session_id.to_revision())
-                                || record.as_ref().is_some_and(|record| {
-                                    record.is_from_other_history(history) && !record.state.label.is_only_relayed()
-                                })
-                        }
-                    };
-                    let lost_table_time = self
-                        .table_loss
-                        .filter(|_| own.state != GrantState::Staged)
-                        .and_then(|loss| loss.find_time(arrival_epoch.to_revision(), session_id));
-                    let loss_time = has_loss.then_some(now).or(lost_table_time);
-                    let old_label = record.map(|record| &record.state.label);
-                    if old_label.is_some_and(|label| label.delivery.is_some()) {
-                        self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
-                    }
-                    let mut new_record = ConnectionTableRecord::new(own.epoch, false);
-                    // Late entries that this host would have passed on still arrive here.
-                    if let Some(label) = old_label.filter(|label| label.relay.is_some())
-                        && label.history == history
-                        && label.is_same_vm(&vm.view)
-                    {
-                        new_record.state.label.predecessors = label.predecessors.clone();
-                        new_record.state.label.relay = label.relay.clone().filter(|_| own.state == GrantState::Staged);
-                    }
-                    self.table_records.insert(id.clone(), new_record);
-                    self.actions.push_back(AgentAction::CreateTable(id.clone()));
-                    self.actions.extend(loss_time.map(|time| AgentAction::RecordLoss { vm: id.clone(), time }));
-                    if let Some(revision) = loss_time.and(self.table_loss).and_then(|loss| loss.unproven_revision) {
-                        self.actions.push_back(AgentAction::RecordUnknownRules { vm: id.clone(), revision });
-                    }
-                }
-            }
-        }
-        self.table_loss.take_if(|loss| !loss.outlasts_view(now));
+        self.assign_tables(history, now);
         departed_vms.iter().for_each(|id| self.edit_table_label(id, |label| *label.is_permitted = Some(false)));
         obsolete_deliveries.iter().for_each(|id| self.cancel_delivery(id));
-        // The migration may have been aborted while this host had no session. Otherwise its source refuses the table.
-        returns.into_iter().for_each(|(source, handoff)| self.start_delivery(source, handoff, era, now));
+        // The migration may have been decided for the peer while this host had no session. Otherwise the peer refuses the table.
+        // The handoff names this host's own epoch, so it passes no right to forward.
+        returns.into_iter().for_each(|(peer, handoff)| self.start_delivery(peer, handoff, era, now));
         self.drop_unused_tables(now);
     }
 
@@ -377,6 +336,9 @@ impl<I: RuleIndex> Agent<I> {
         else {
             return;
         };
+        if record.is_from_other_history(session.key.history) && vm.view.find_own_grant(record.epoch).is_none() {
+            return;
+        }
         let is_undecided = vm.view.find_own_grant(record.epoch).is_some_and(|own| own.state == GrantState::Staged);
         let is_same_epoch = record.state.label.epoch == record.epoch;
         let source = match vm.grants.permitted_epoch == Some(record.epoch) {
@@ -401,6 +363,13 @@ impl<I: RuleIndex> Agent<I> {
                 .clone()
                 .filter(|_| (is_same_epoch || is_undecided) && vm.grants.permitted_epoch.is_none()),
             is_permitted: Extension::new(vm.grants.permitted_epoch == Some(record.epoch)),
+            target: match &vm.grants.transfer {
+                Some(transfer) => Extension(vm.grants.is_staging().then(|| transfer.peer.clone())),
+                None => record.state.label.target.clone(),
+            },
+            has_restored_guest: Extension(
+                record.state.label.has_restored_guest.filter(|_| vm.grants.permitted_epoch.is_none()),
+            ),
         };
         self.edit_table_label(id, |old| *old = label);
     }
@@ -438,9 +407,9 @@ impl<I: RuleIndex> Agent<I> {
         let TableLabel { delivery, relay, predecessors, .. } = self.table_records[&handoff.vm].state.label.clone();
         let (Some(relay), Some(epoch)) = (relay, predecessors.staged_epoch) else { return };
         if let Some(vm) = self.vms.get_mut(&handoff.vm) {
-            vm.grants.predecessors.record_delivery(sender, handoff.caveats, now);
+            vm.grants.predecessors.record_delivery(sender, handoff, now);
         }
-        self.edit_table_label(&handoff.vm, |label| label.predecessors.record_delivery(sender, handoff.caveats, now));
+        self.edit_table_label(&handoff.vm, |label| label.predecessors.record_delivery(sender, handoff, now));
         // An unconfirmed handoff still has to pass the right to forward.
         let next_handoff = delivery.map_or(Handoff { epoch, ..relay.handoff }, |delivery| delivery.handoff);
         self.start_delivery(relay.peer, next_handoff, relay.era, now);
@@ -449,7 +418,11 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub(super) fn finish_delivery(&mut self, id: &Id, epoch: Epoch, now: Time) {
-        self.edit_table_label(id, |label| drop(label.delivery.take_if(|delivery| delivery.handoff.epoch == epoch)));
+        self.edit_table_label(id, |label| {
+            if label.delivery.take_if(|delivery| delivery.handoff.epoch == epoch).is_some() {
+                *label.target = None;
+            }
+        });
         self.drop_unused_tables(now);
     }
 

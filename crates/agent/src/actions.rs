@@ -19,7 +19,8 @@ impl AgentNode {
     pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Agent<Index>, Time) -> T) -> T {
         let mut core = self.core.lock();
         let (before, now) = (LoggedState::read(&core.agent), read_lease_clock());
-        let had_every_table = core.agent.has_every_table();
+        let read_marker = |agent: &Agent<Index>| (agent.has_every_table(), agent.get_previous_boot_revision());
+        let old_marker = read_marker(&core.agent);
         let result = handle_event(&mut core.agent, now);
         if let Some(position) = core.agent.get_position() {
             self.position_file.set_position(position);
@@ -40,7 +41,7 @@ impl AgentNode {
                 break;
             }
         }
-        if !had_every_table {
+        if read_marker(&core.agent) != old_marker {
             core.write_complete_marker();
         }
         if let Some(delay) = self.position_file.schedule_writing() {
@@ -114,7 +115,7 @@ impl AgentNode {
             }
             AgentAction::ApplyDelta(job) => drop(tokio::spawn(self.clone().apply_delta(job))),
             AgentAction::CreateTable(vm) => core.start_vm_state(&self.datapath, vm),
-            AgentAction::RecordLoss { vm, time } => core.tables[&vm].record_loss_at(time),
+            AgentAction::RecordLoss { vm, time, cause } => core.record_loss(&vm, time, cause),
             AgentAction::RecordUnknownRules { vm, revision } => core.tables[&vm].record_unknown_rules(revision.0),
             AgentAction::ConfirmRestoredTable { vm, epoch, history } => {
                 core.tables[&vm].confirm_restored_table(epoch.0, history);

@@ -253,6 +253,8 @@ impl AgentNode {
         }
         if has_rebooted {
             agent.record_reboot();
+        } else if let Some(revision) = table_files.read_previous_boot_revision().filter(|_| !agent.has_session()) {
+            agent.inherit_previous_boot_revision(revision);
         }
         let release_file = release_file::ReleaseFile::open(&config.data_directory);
         agent.inherit_completed_releases(release_file.get_releases());

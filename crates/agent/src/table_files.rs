@@ -18,10 +18,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use az::WrappingAs;
-use epochwall_agent_core::TableLabel;
+use epochwall_agent_core::{LossCause, TableLabel};
 use epochwall_datapath::{ConnectionTable, CopyHolder, Datapath, LateGap, TABLE_FILE_VERSION};
 use epochwall_policy::Id;
-use epochwall_protocol::Epoch;
+use epochwall_protocol::{Epoch, Revision, Time};
 
 use crate::{AgentCore, AgentNode};
 
@@ -33,6 +33,7 @@ const SAVED_DIRECTORY_PREFIX: &str = "tables-";
 /// The file in the data directory that names the runtime directory of the last process.
 const RUNTIME_RECORD_NAME: &str = "runtime-directory";
 /// Says that each guest of this boot has a table among the files. See [`epochwall_agent_core::Agent::has_every_table`].
+/// It is empty, or has [`epochwall_agent_core::Agent::get_previous_boot_revision`] as a line of text.
 const COMPLETE_MARKER_NAME: &str = "complete";
 /// Release 0.3 kept this file in its runtime directory while every table there was whole.
 const RELEASED_MARKER_NAME: &str = "in-use";
@@ -120,6 +121,12 @@ impl TableFiles {
         self.list_inherited_paths().any(|path| path.ends_with(COMPLETE_MARKER_NAME))
     }
 
+    /// Returns the revision that every marker has.
+    pub fn read_previous_boot_revision(&self) -> Option<Revision> {
+        let read_marker = |path| fs::read_to_string(path).ok()?.strip_suffix('\n')?.parse().ok().map(Revision);
+        self.list_inherited_paths().filter(|path| path.ends_with(COMPLETE_MARKER_NAME)).map(read_marker).min()?
+    }
+
     fn remove_complete_marker(&self) {
         self.runtime_directory.iter().for_each(|directory| drop(fs::remove_file(directory.join(COMPLETE_MARKER_NAME))));
     }
@@ -200,6 +207,12 @@ fn write_label(table_path: &Path, label: &TableLabel) -> io::Result<()> {
     create_private_file(&table_path.with_extension(LABEL_EXTENSION))?.write_all(&bytes)
 }
 
+fn write_marker(directory: &Path, previous_boot_revision: Option<Revision>) -> io::Result<()> {
+    let mut file = create_private_file(&directory.join(COMPLETE_MARKER_NAME))?;
+    file.set_len(0)?;
+    previous_boot_revision.map_or(Ok(()), |revision| file.write_all(format!("{}\n", revision.0).as_bytes()))
+}
+
 fn create_private_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
@@ -253,6 +266,13 @@ impl AgentCore {
         self.table_files.labels.remove(vm);
     }
 
+    pub(crate) fn record_loss(&self, vm: &Id, time: Time, cause: LossCause) {
+        match cause {
+            LossCause::UnknownGuest(history) => self.tables[vm].record_unlikely_loss(time, history),
+            _ => self.tables[vm].record_loss_at(time),
+        }
+    }
+
     /// Tells the table of `vm` its epoch, and whether another host has yet to deliver entries. It uses the newest label, so
     /// that it can precede the label's action.
     pub(crate) fn apply_table_label(&self, vm: &Id) {
@@ -296,7 +316,7 @@ impl AgentCore {
             && self.agent.has_every_table()
             && !files.has_missing_file
         {
-            let _ = create_private_file(&directory.join(COMPLETE_MARKER_NAME));
+            let _ = write_marker(directory, self.agent.get_previous_boot_revision());
         }
     }
 
@@ -317,9 +337,8 @@ impl AgentCore {
             }
         }
         if are_all_saved && self.agent.has_every_table() {
-            let marker_path = files.saved_directory.join(COMPLETE_MARKER_NAME);
-            if create_private_directory(&files.saved_directory).and_then(|()| create_private_file(&marker_path)).is_ok()
-            {
+            let (directory, revision) = (&files.saved_directory, self.agent.get_previous_boot_revision());
+            if create_private_directory(directory).and_then(|()| write_marker(directory, revision)).is_ok() {
                 files.remove_complete_marker();
             }
         }

@@ -16,6 +16,7 @@ fn build_state(nonce: [u8; 32], vm_count: usize) -> RelayToAgent {
     let (terms, witnesses) = (table.get_session_terms(0, SessionId(2)).unwrap(), table.get_witness_view());
     let view = VmView {
         arrival: Default::default(),
+        origin: Default::default(),
         modified: Revision(3),
         spec_version: Revision(3),
         tenant: "acme".parse().unwrap(),

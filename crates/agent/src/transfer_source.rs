@@ -245,7 +245,11 @@ impl Channel {
         let Link { sender, mut receiver, .. } =
             node.endpoint.connect(&self.peer.handoff_address, services::HANDOFF, expected).await?;
         sender.send(&self.destination);
-        if self.state.lock().handoff.as_ref().is_some_and(|(_, time)| time.elapsed() >= EAGER_DELIVERY_PERIOD) {
+        // No guest waits for a handoff without a version, and its peer usually refuses it.
+        let is_urgent = |(handoff, time): &(Handoff, Instant)| {
+            handoff.version != Revision::ZERO && time.elapsed() < EAGER_DELIVERY_PERIOD
+        };
+        if !self.state.lock().handoff.as_ref().is_none_or(is_urgent) {
             while !matches!(receiver.receive().await?, TargetMessage::Version(Some(_))) {}
         }
         // An agent of release 0.3 takes the first notice as the sign that the figures restart at a change of tenant.

@@ -116,7 +116,7 @@ impl AgentNode {
             );
             match message {
                 SourceMessage::Chunk(chunk) => {
-                    is_copy_whole &= self.merge_chunk(destination, &chunk, caveats, tenant_hash);
+                    is_copy_whole &= self.merge_chunk(source, destination, &chunk, caveats, tenant_hash);
                     // The source then copies the whole table again.
                     if !is_copy_whole && std::mem::take(&mut is_copy_confirmed) {
                         sender.send(&TargetMessage::MergeFailed);
@@ -137,7 +137,7 @@ impl AgentNode {
                     ensure!(Destination::from(&handoff) == *destination, "{handoff:?} is not for {destination:?}");
                     // The VM is paused, so a chunk that cannot be merged must not hold up the handoff.
                     if let Some(chunk) = last_chunk {
-                        self.merge_chunk(destination, &chunk, caveats, tenant_hash);
+                        self.merge_chunk(source, destination, &chunk, caveats, tenant_hash);
                     }
                     let handoff = Handoff { caveats: std::mem::take(&mut caveats), ..handoff };
                     let admission = self.update(|agent, now| agent.handle_handoff(link, source, &handoff, now));
@@ -146,6 +146,10 @@ impl AgentNode {
                         "epoch {epoch} of VM {vm} is revoked or released"
                     );
                     handoff_version = Some(handoff.version);
+                    self.datapath
+                        .get_gate(vm.as_str())
+                        .into_iter()
+                        .for_each(|gate| gate.connections.confirm_origins(&gate));
                 }
                 SourceMessage::ReleaseWaiting => self.update(|agent, _| agent.handle_waiting_release(vm, *epoch)),
                 SourceMessage::Traffic(_) => bail!("the traffic of VM {vm} precedes its handoff"),
@@ -157,19 +161,21 @@ impl AgentNode {
     /// Returns whether every connection of `chunk` is now in the VM's table, or is not needed.
     fn merge_chunk(
         &self,
+        source: &Id,
         Destination { vm, epoch, .. }: &Destination,
         chunk: &[u8],
         caveats: TableCaveats,
         tenant_hash: TenantHash,
     ) -> bool {
-        let (table, has_former_tenant) = {
+        let (table, has_former_tenant, epoch) = {
             let core = self.core.lock();
-            if core.agent.has_restored_table(vm, *epoch) {
+            if core.agent.is_peer_table_unneeded(vm, *epoch) {
                 return true;
             }
             let has_other_tenant =
                 tenant_hash.zip(core.traffic.hash_tenant(vm)).is_some_and(|(other, own)| other != own);
-            (core.tables.get(vm).cloned(), has_other_tenant || core.traffic.precedes_tenant_change(vm, *epoch))
+            let has_former_tenant = has_other_tenant || core.traffic.precedes_tenant_change(vm, *epoch);
+            (core.tables.get(vm).cloned(), has_former_tenant, core.agent.resolve_table_epoch(source, vm, *epoch))
         };
         let table = table.context("the VM has no connection table");
         // A source that has kept its own table has the newer state of every connection in the copy.

@@ -395,7 +395,8 @@ impl Call {
     pub fn build_bare_request(&self, command: Command) -> Request {
         let origin = Origin { token_digest: self.caller.digest, time: self.read_clock() };
         // A request with a required level cannot be batched, so only the first ones have it.
-        let raises_level = command.has_level_4_vm_fields()
+        // The gap of an unplacement reaches a host in a field that release 0.3 ignores.
+        let raises_level = (command.has_level_4_vm_fields() || matches!(command, Command::UnplaceVm { .. }))
             && self.api.store.read_state(|state| state.get_required_level() < LEVEL_4).unwrap_or(true);
         let required_level = Extension(raises_level.then_some(LEVEL_4));
         Request { author: Some(self.build_author()), origin: Some(origin), required_level, ..command.into() }

@@ -1,13 +1,16 @@
 //! Grants: placement, migration and fencing.
 
+mod residence;
+
 use epochwall_encoding::Extension;
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
+use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4, LEVEL_5};
 use epochwall_protocol::messages::GrantState::{Active, Pending, Revoked, Staged};
 use epochwall_protocol::messages::{Arrival, FirstArrival, HandoffResult};
 use epochwall_protocol::{Epoch, HostIndex, Revision};
 use serde::{Deserialize, Serialize};
 
+use self::residence::MoveKind;
 use super::{Decision, Grant, Migration, State, Vm};
 use crate::command::{Outcome, Refusal};
 
@@ -45,6 +48,9 @@ impl Vm {
 
     /// Like [`Tables::get_arrival`](super::Tables::get_arrival), but takes the grants that follow a restore for ordinary ones.
     pub(super) fn get_arrival(&self, host: HostIndex) -> Arrival {
+        if let Some(arrival) = self.get_stored_arrival(host) {
+            return arrival;
+        }
         let is_reverted = |migration: &Migration| *migration.reverted_epoch == Some(self.latest_epoch);
         match self.get_current_migration() {
             Some(migration) if host == migration.target => Arrival::Migration,
@@ -138,18 +144,24 @@ impl State {
             Some(migration) => Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch }),
             None => {
                 self.check_host_sizes(vm.map(|vm| (Some(&**vm), &vm.spec, self.find_host(host.as_str()))))?;
-                self.place_vm(id, host, expected_epoch)
+                self.place_vm_as(id, host, expected_epoch, MoveKind::Placement)
             }
         }
     }
 
+    /// For a reconciliation, which has found the guest on `host`.
     pub(super) fn place_vm(&mut self, id: Id, host: &Id, expected_epoch: Epoch) -> Result<Outcome, Refusal> {
-        let vm = self.copy_vm(&id)?;
+        self.place_vm_as(id, host, expected_epoch, MoveKind::Reconciliation)
+    }
+
+    fn place_vm_as(&mut self, id: Id, host: &Id, expected_epoch: Epoch, kind: MoveKind) -> Result<Outcome, Refusal> {
+        let mut vm = self.copy_vm(&id)?;
         let host = self.require_host(host)?;
         if expected_epoch != vm.latest_epoch {
             return Err(Refusal::EpochMismatch { vm: id, expected: expected_epoch, actual: vm.latest_epoch });
         }
         self.check_cordon(Some(&vm), host)?;
+        self.update_residence(&id, &mut vm, host, kind);
         Ok(self.move_vm(id, vm, host))
     }
 
@@ -217,9 +229,9 @@ impl State {
         if let Some(migration) = self.get_blocking_migration(&vm) {
             return Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch });
         }
-        let source = match vm.grants[..] {
+        let (source, source_epoch) = match vm.grants[..] {
             [] => return Err(Refusal::NotPlaced(id)),
-            [Grant { state: Active, host: source, .. }] => source,
+            [Grant { state: Active, host, epoch, .. }] => (host, epoch),
             _ => return Err(Refusal::Settling(id)),
         };
         if source == host {
@@ -239,6 +251,7 @@ impl State {
             handoff: None,
             reverted_epoch: Default::default(),
             source_arrival: Extension(arrival.filter(|_| self.feature_level >= LEVEL_4)),
+            source_epoch: Extension((self.feature_level >= LEVEL_5).then_some(source_epoch)),
         }));
         self.store_vm(id, vm);
         Ok(Outcome { revision: epoch, epoch: Some(Epoch::from_revision(epoch)) })
@@ -273,6 +286,7 @@ impl State {
         match vm.get_current_migration().filter(|migration| migration.epoch == epoch) {
             Some(&Migration { source, result: Some((Decision::Cutover, _)), .. }) => {
                 let source = self.require_host(&self.get_host(source).id)?;
+                self.update_residence(&id, &mut vm, source, MoveKind::Revert);
                 if let Some(migration) = vm.migration.as_mut().filter(|_| self.feature_level >= LEVEL_4) {
                     *migration.reverted_epoch = Some(Epoch::from_revision(self.revision));
                 }
@@ -311,9 +325,12 @@ impl State {
     }
 
     pub(super) fn recover_source(&mut self, id: Id, epoch: Epoch) -> Result<Outcome, Refusal> {
-        let vm = self.copy_vm(&id).map_err(|_| Refusal::Void)?;
+        let mut vm = self.copy_vm(&id).map_err(|_| Refusal::Void)?;
         let migration = vm.get_open_migration().filter(|migration| migration.epoch == epoch);
         let source = migration.filter(|_| vm.get_placement().is_none()).ok_or(Refusal::Void)?.source;
+        if let Some(migration) = vm.migration.as_mut().filter(|_| self.feature_level >= LEVEL_5) {
+            *migration.source_epoch = Some(Epoch::from_revision(self.revision));
+        }
         Ok(self.grant_vm(id, vm, source))
     }
 
@@ -347,6 +364,7 @@ impl State {
         {
             migration.handoff = Some(handoff);
         }
+        handoff.into_iter().for_each(|handoff| vm.record_handoff(handoff));
         self.store_vm(id, vm);
         self.accept()
     }
@@ -407,13 +425,15 @@ impl State {
 }
 
 /// A staged `host` keeps its epoch. Any other gets a new one, even the source, which may have handed its epoch off.
+fn get_next_epoch(vm: &Vm, host: HostIndex, revision: Revision) -> Epoch {
+    vm.find_grant(Staged).filter(|grant| grant.host == host).map_or(Epoch::from_revision(revision), |grant| grant.epoch)
+}
+
 pub(super) fn add_grant(vm: &mut Vm, host: HostIndex, revision: Revision) {
-    let is_staged_here = |grant: &Grant| grant.host == host && grant.state == Staged;
-    let staged_epoch = vm.grants.iter().find(|grant| is_staged_here(grant)).map(|grant| grant.epoch);
     let is_detached = *vm.detached_epoch == Some(vm.latest_epoch) && vm.get_placement().is_none();
-    vm.latest_epoch = staged_epoch.unwrap_or(Epoch::from_revision(revision));
+    vm.latest_epoch = get_next_epoch(vm, host, revision);
     *vm.detached_epoch = is_detached.then_some(vm.latest_epoch);
-    vm.grants.retain(|grant| !is_staged_here(grant));
+    vm.grants.retain(|grant| grant.host != host || grant.state != Staged);
     vm.grants.iter_mut().for_each(|grant| grant.revoke(revision));
     vm.grants.reserve_exact(1);
     vm.grants.push(Grant { host, epoch: vm.latest_epoch, state: Pending, since: revision });

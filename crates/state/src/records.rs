@@ -33,6 +33,22 @@ pub struct Vm {
     /// The epoch of the last removal of the VM from its host, or of the placement that followed it. The guest may have kept its
     /// connections, which no host has tracked since.
     pub detached_epoch: Extension<Epoch, { tags::VM_DETACHED_EPOCH }>,
+    /// Set by a placement or a revert whose grant alone does not say how the guest has come to its host.
+    pub residence: Extension<Box<Residence>, { tags::VM_RESIDENCE }>,
+}
+
+/// How a guest has come to the host of the grant at `epoch`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Residence {
+    pub epoch: Epoch,
+    /// The grant with which it came. No other host has been its placement since.
+    pub first: (Epoch, FirstArrival),
+    /// It has been on that host from this revision on, at the latest.
+    pub since: Revision,
+    /// The host that it came from, and that host's last epoch, until a handoff is confirmed.
+    pub previous: Option<(HostIndex, Epoch)>,
+    /// The last write that has moved a running guest without a staging, or 0 once a handoff is confirmed.
+    pub running_revision: Revision,
 }
 
 impl Vm {
@@ -79,6 +95,8 @@ pub struct Migration {
     pub reverted_epoch: Extension<Epoch, { tags::MIGRATION_REVERTED_EPOCH }>,
     /// The epoch at which the VM came to the source, and how. An abort or a recovery there changes neither.
     pub source_arrival: Extension<(Epoch, FirstArrival), { tags::MIGRATION_SOURCE_ARRIVAL }>,
+    /// The source's last epoch, which a recovery replaces.
+    pub source_epoch: Extension<Epoch, { tags::MIGRATION_SOURCE_EPOCH }>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

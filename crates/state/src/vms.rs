@@ -185,5 +185,6 @@ pub(super) fn replace_spec(old: Option<&Vm>, spec: VmSpec, revision: Revision) -
         migration: None,
         revocations: Default::default(),
         detached_epoch: Default::default(),
+        residence: Default::default(),
     }
 }

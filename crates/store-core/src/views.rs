@@ -145,6 +145,7 @@ pub(super) fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) 
             holder.map(|holder| Peer { host: holder.id.clone(), handoff_address: holder.handoff_address.clone() });
         GrantView { epoch: grant.epoch, state: grant.state, peer }
     };
+    let arrival = tables.get_arrival(id, vm, host);
     VmView {
         modified: tables.first_spec_versions.get(id).copied().unwrap_or(vm.spec_version),
         spec_version: vm.spec_version,
@@ -154,6 +155,7 @@ pub(super) fn build_vm_view(tables: &Tables, host: HostIndex, id: &Id, vm: &Vm) 
         identity: vm.spec.identity.clone(),
         grants: vm.grants.iter().map(build_grant_view).collect(),
         revocations: vm.revocations.clone(),
-        arrival: epochwall_encoding::Extension::new(tables.get_arrival(id, vm, host)),
+        arrival: epochwall_encoding::Extension::new(arrival),
+        origin: epochwall_encoding::Extension(tables.get_guest_origin(id, vm, host, arrival).map(Box::new)),
     }
 }

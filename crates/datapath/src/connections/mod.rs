@@ -19,6 +19,7 @@ mod outdated;
 mod pins;
 mod reclaim;
 mod released;
+mod reopening;
 mod slot;
 mod store;
 mod tcp;
@@ -267,6 +268,16 @@ impl ConnectionTable {
         connections.doubt_earlier_rules(read_table_time());
     }
 
+    /// Like [`Self::record_loss_at`], for a new table whose guest most likely has no flows. No version before `revision` counts as
+    /// having allowed a UDP flow, so the gap drops only what a later change has revoked.
+    pub fn record_unlikely_loss(&self, time: Duration, revision: u64) {
+        let (connections, now) = (&mut self.lock().connections, read_table_time());
+        connections.record_loss(to_milliseconds(time));
+        for origin in Direction::ALL {
+            connections.add_earlier_rules(EarlierRules::new(revision, origin, &PortBitmap::default()), now);
+        }
+    }
+
     /// Says that the versions before `revision` may have allowed flows that no revocation record has.
     pub fn record_unknown_rules(&self, revision: u64) {
         let (connections, now) = (&mut self.lock().connections, read_table_time());
@@ -292,6 +303,13 @@ impl ConnectionTable {
         if binding.late_gap.is_some() {
             self.lock().keep_first_gate(gate);
         }
+        self.confirm_origins(gate);
+    }
+
+    /// Gives each outdated TCP entry its origin back that `gate` shows not to have been reversed, before a change of the rules
+    /// or a restart can hide that. Call this with the table's open gate after a late table has been imported.
+    pub fn confirm_origins(&self, gate: &Gate) {
+        self.access_state(|state| state.confirm_origins(gate));
     }
 
     /// Says that the table's gate has been open at `version`. A host that gets the next export and no later one then

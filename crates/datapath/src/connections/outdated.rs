@@ -4,7 +4,7 @@
 //! of both directions. Each gets its origin back from the current source's record, which pins it, or if the rules have denied
 //! the reverse ever since.
 
-use epochwall_policy::{Action, protocol};
+use epochwall_policy::protocol;
 
 use super::chunk::Record;
 use super::entry::{Entry, Origins};
@@ -51,15 +51,39 @@ impl ConnectionStore {
 
     /// Says that an outdated entry may have been reversed under `version` of the rules, or a later one.
     pub(super) fn lower_outdated_version(&mut self, version: u64) {
+        self.are_outdated_entries_judged = false;
         if self.outdated_version.is_none_or(|lowest| version < lowest) {
             self.outdated_version = Some(version);
             self.clear_generations();
         }
     }
 
-    /// Whether the entry at `index` is outdated, but cannot have been reversed. `reverse_action` is of the rules at `version`.
-    pub fn is_reversal_excluded(&self, index: u32, reverse_action: Action, version: u64) -> bool {
-        self.get(index).is_outdated() && reverse_action == Action::Deny && self.outdated_version == Some(version)
+    /// Returns the first version under which the entry at `index` may have been reversed, if it is outdated.
+    pub fn get_outdated_version(&self, index: u32) -> Option<u64> {
+        self.outdated_version.filter(|_| self.get(index).is_outdated())
+    }
+
+    pub fn has_unjudged_outdated_entries(&self) -> bool {
+        !self.are_outdated_entries_judged
+    }
+
+    /// Confirms the origin of each outdated entry for which `is_reversal_excluded`, given the entry and its outdated version.
+    pub fn judge_outdated_entries(&mut self, is_reversal_excluded: impl Fn(&Entry, u64) -> bool) {
+        self.are_outdated_entries_judged = true;
+        for index in 0..self.used_count {
+            let version = self.get_outdated_version(index).filter(|_| self.get(index).expiry != 0);
+            if version.is_some_and(|version| is_reversal_excluded(self.get(index), version)) {
+                self.confirm_origin(index);
+                self.get_mut(index).generation = 0;
+            }
+        }
+    }
+
+    /// Says that the table's gate closes at `version`.
+    pub fn record_last_version(&mut self, version: u64) {
+        if self.late_gap.is_none() {
+            self.advance_complete_version(version);
+        }
     }
 
     /// Gives the outdated entry at `index` its one origin back.

@@ -64,6 +64,8 @@ pub(crate) struct ConnectionStore {
     pub(super) pins: Pins,
     /// No [outdated](super::outdated) entry was reversed under an earlier version of the rules.
     pub(super) outdated_version: Option<u64>,
+    /// No entry has become outdated since each was last judged by its reverse.
+    pub(super) are_outdated_entries_judged: bool,
     /// That of the last exported checkpoint.
     pub(super) exported_version: u64,
     /// Woken when the next export has become large.
@@ -129,6 +131,7 @@ impl ConnectionStore {
             exported_version: 0,
             pins: Pins::default(),
             outdated_version: None,
+            are_outdated_entries_judged: true,
             export_waker: None,
             cursors: ReclaimCursors::default(),
             cached_ports: Vec::new(),

@@ -126,6 +126,7 @@ impl Entry {
             is_answer && is_acknowledgement && flow.remote_sequence == self.next_sequence
         };
         if has_survived {
+            self.attributes &= !RESET_HINTS;
             return self.flags & !RESET | ANSWERED;
         }
         self.attributes |= if is_local { SENT_AFTER_RESET } else { 0 };

@@ -38,6 +38,13 @@ pub(super) fn combine_actions(actions: [Action; 2]) -> Action {
     [Action::Deny, Action::AllowStateless].into_iter().find(|action| actions.contains(action)).unwrap_or(Action::Allow)
 }
 
+/// Whether no TCP connection with `origin`, whose first packet `gate` gives `action`, can have opened under `first_version` or later.
+pub(super) fn was_always_denied(gate: &Gate, origin: Direction, action: Action, first_version: u64) -> bool {
+    action == Action::Deny
+        && (first_version == gate.version
+            || first_version < gate.version && !may_have_revoked_tcp(gate, origin, first_version))
+}
+
 impl PolicyTracker {
     /// Returns the verdict on a connection with `key` whose first packet had direction `origin`.
     #[cold]
@@ -92,6 +99,19 @@ impl VmState {
         };
         let ports = self.connections.has_table_gap(now).then(collect_ports);
         self.connections.record_closed_gate(gate.epoch, ports);
+        self.connections.record_last_version(gate.version);
+    }
+
+    /// See [`crate::ConnectionTable::confirm_origins`].
+    pub fn confirm_origins(&mut self, gate: &Gate) {
+        if self.connections.has_unjudged_outdated_entries()
+            && let Some(policies) = PolicyTracker::from_gate(gate)
+        {
+            self.connections.judge_outdated_entries(|entry, first_version| {
+                let reverse = reverse_direction(entry.get_origin());
+                was_always_denied(gate, reverse, policies.classify_origin(gate, &entry.key, reverse), first_version)
+            });
+        }
     }
 
     /// Call this for each gate that opens or changes during a late gap.

@@ -2,13 +2,13 @@
 //! misses overlap.
 
 use arrayvec::ArrayVec;
-use epochwall_policy::{Action, protocol};
+use epochwall_policy::{Action, Direction, protocol};
 
-use super::gaps::{GapVerdict, combine_actions};
+use super::gaps::{GapVerdict, combine_actions, was_always_denied};
 use super::policies::{PolicyTracker, Query};
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
-use crate::flow::tcp_flag::{ACK, SYN};
+use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
 use crate::flow::{Flow, FlowKey, compute_nic_tag, reverse_direction};
 use crate::mask::{iter_bits, select_bits};
 use crate::verdict::Verdict;
@@ -61,7 +61,7 @@ impl VmState {
                 iter_bits(stale).map(|index| (&packets[index].flow.key, entry_indexes[index])),
             );
         }
-        let mut stateless = 0u64;
+        let (mut stateless, mut reopening) = (0u64, 0u64);
         for index in iter_bits(deferred) {
             let (packet, entry_index) = (&packets[index], entry_indexes[index]);
             let entry = self.connections.get(entry_index);
@@ -76,7 +76,10 @@ impl VmState {
             } else if !entry.has_action(Action::Deny) {
                 stateless |= 1 << index;
             } else if packet.flow.can_open && self.connections.is_replaceable(entry_index, context.now) {
-                untracked |= 1 << index;
+                let selected = if context.direction == Direction::Ingress { &mut reopening } else { &mut untracked };
+                *selected |= 1 << index;
+            } else if entry.has_remote_syn() {
+                verdicts[usize::from(packet.frame_index)] = self.continue_reopening(context, packet, entry_index);
             } else {
                 verdicts[usize::from(packet.frame_index)] = Verdict::Drop(DropReason::ConnectionRevoked);
             }
@@ -84,9 +87,44 @@ impl VmState {
         if untracked != 0 && self.may_adopt(context.now) {
             untracked = self.adopt_connections(context, packets, untracked, verdicts);
         }
-        if untracked | stateless != 0 {
-            self.classify_packets(context, packets, untracked | stateless, stateless, verdicts);
+        if untracked | stateless | reopening != 0 {
+            self.classify_packets(
+                context,
+                packets,
+                untracked | stateless | reopening,
+                [stateless, reopening],
+                verdicts,
+            );
         }
+    }
+
+    /// Decides a segment of the revoked entry at `entry_index` after a remote SYN. The VM's SYN-ACK replaces the entry. If the VM
+    /// still has the old connection, it answers with a bare ACK, and the peer ends that connection with a RST.
+    #[cold]
+    fn continue_reopening(&mut self, context: &Context<'_>, packet: &Packet, entry_index: u32) -> Verdict {
+        let (flow, is_local) = (&packet.flow, context.direction == Direction::Egress);
+        let mut queries = [Query::new(&flow.key, Direction::Ingress)];
+        self.policies.classify(context.gate, &mut queries);
+        let is_permitted =
+            queries[0].get_entry_action() == Action::Allow && self.connections.is_replaceable(entry_index, context.now);
+        let (flags, is_empty) = (flow.tcp_flags & (SYN | ACK | FIN | RST), flow.sequence_length == 0);
+        if !(is_permitted && is_local && flags == SYN | ACK) {
+            let is_forwarded = is_permitted
+                && is_empty
+                && (flags & RST != 0 || is_local && flags == ACK && self.connections.take_unanswered_syn(entry_index));
+            return if is_forwarded { Verdict::Forward } else { Verdict::Drop(DropReason::ConnectionRevoked) };
+        }
+        if self.is_reversal_refused(context, packet) {
+            self.connections.remove_opposite_entry(&flow.key, packet.hash, Direction::Ingress);
+            return Verdict::Drop(DropReason::OriginPinned);
+        }
+        let Some(entry_index) = self.connections.open(flow, packet.hash, Direction::Ingress, context.now) else {
+            return Verdict::Drop(DropReason::TableFull);
+        };
+        self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), &queries[0]);
+        self.connections.follow_local_syn(flow, Direction::Egress);
+        self.connections.record_packet(entry_index, flow, Direction::Egress, context.now);
+        Verdict::Forward
     }
 
     #[inline(always)]
@@ -130,9 +168,12 @@ impl VmState {
             let entry = self.connections.get_mut(entry_index);
             self.policies.stamp_entry(entry_index, entry, query);
             if entry.has_both_origins() {
-                let reverse_action =
-                    self.policies.classify_origin(context.gate, query.key, reverse_direction(query.direction));
-                if self.connections.is_reversal_excluded(entry_index, reverse_action, context.gate.version) {
+                let reverse = reverse_direction(query.direction);
+                let reverse_action = self.policies.classify_origin(context.gate, query.key, reverse);
+                let outdated_version = self.connections.get_outdated_version(entry_index);
+                if outdated_version
+                    .is_some_and(|version| was_always_denied(context.gate, reverse, reverse_action, version))
+                {
                     self.connections.confirm_origin(entry_index);
                 } else {
                     let action = combine_actions([query.get_entry_action(), reverse_action]);
@@ -182,13 +223,14 @@ impl VmState {
         Verdict::Forward
     }
 
-    /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry.
+    /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry, and those in
+    /// `reopening` are remote SYNs with a revoked one.
     fn classify_packets(
         &mut self,
         context: &Context<'_>,
         packets: &[Packet],
         selected: u64,
-        stateless: u64,
+        [stateless, reopening]: [u64; 2],
         verdicts: &mut [Verdict],
     ) {
         let Context { gate, direction, now, .. } = *context;
@@ -205,6 +247,11 @@ impl VmState {
             verdicts[usize::from(packet.frame_index)] = match query.get_action() {
                 None | Some(Action::Pass) => Verdict::Drop(DropReason::NoMatchingRule),
                 Some(Action::Deny) => Verdict::Drop(DropReason::DeniedByRule),
+                Some(_) if reopening >> index & 1 == 1 => {
+                    let entry_index = self.connections.find(&packet.flow.key, packet.hash, now);
+                    entry_index.into_iter().for_each(|index| self.connections.record_remote_syn(index));
+                    Verdict::Forward
+                }
                 Some(_) if self.is_reversal_refused(context, packet) => {
                     if stateless >> index & 1 == 0 && packet.flow.can_open {
                         self.connections.remove_opposite_entry(&packet.flow.key, packet.hash, direction);

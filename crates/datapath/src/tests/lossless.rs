@@ -327,13 +327,16 @@ impl World {
 
     fn connect(&mut self, index: usize, origin: Direction) -> &'static str {
         let (segment, reverse) = (create_packet(index, origin), reverse_direction(origin));
-        let verdict = self.vm.send_packet(&segment.with_flags(SYN));
-        let is_forwarded = verdict == Verdict::Forward;
+        let syn_verdict = self.vm.send_packet(&segment.with_flags(SYN));
+        let is_forwarded = syn_verdict == Verdict::Forward;
+        // A remote SYN leaves a revoked entry in place, so the pin then refuses the SYN-ACK.
+        let verdict =
+            if is_forwarded { self.vm.send_packet(&segment.to_reply().with_flags(SYN | ACK)) } else { syn_verdict };
         self.trace.push(format!("connect {origin:?}: {verdict:?}"));
         let may_be_pinned =
             self.flows[index].had_origin[reverse as usize] && (self.target.is_some() || self.previous_table.is_some());
-        if may_be_pinned && verdict == Verdict::Drop(DropReason::OriginPinned) {
-            // The SYN removes a revoked entry, as if it had replaced it.
+        if may_be_pinned && (origin == Ingress || !is_forwarded) && verdict == Verdict::Drop(DropReason::OriginPinned) {
+            // The handshake removes a revoked entry, as if it had replaced it.
             let may_be_removed = self.get_action(index, reverse).is_none();
             self.flows[index].is_lost |= may_be_removed;
             if may_be_removed && self.tcp_entry == TcpEntry::Present {
@@ -348,9 +351,7 @@ impl World {
         if !is_forwarded {
             return "refused connection";
         }
-        for packet in [segment.to_reply().with_flags(SYN | ACK), segment] {
-            assert_eq!(self.vm.send_packet(&packet), Verdict::Forward, "{}", self.trace.join("\n"));
-        }
+        assert_eq!([verdict, self.vm.send_packet(&segment)], [Verdict::Forward; 2], "{}", self.trace.join("\n"));
         let flow = &mut self.flows[index];
         flow.had_origin[origin as usize] = true;
         self.tcp_entry = TcpEntry::Present;

@@ -25,6 +25,7 @@ mod parsing;
 mod pins;
 mod preview;
 mod reference;
+mod reopening;
 mod restores;
 mod sets;
 mod statistics;

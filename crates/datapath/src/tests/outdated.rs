@@ -145,3 +145,23 @@ fn outdated_entry_moves_with_its_version() {
         }
     }
 }
+
+#[test]
+fn idle_entry_is_confirmed_when_its_gate_opens() {
+    let mut vm = create_vm();
+    change_rules(&mut vm);
+    let [_, reply] = vm.connect(FAMILIES[0], Egress, [873, 2049]);
+    vm.gate.connections.record_closing_gate(&vm.gate);
+    return_without_handoff(&mut vm);
+    vm.publish_same_version();
+    change_rules(&mut vm);
+    vm.assert_forwarded(&reply);
+}
+
+#[test]
+fn outdated_entry_survives_a_change_that_revokes_no_reverse_connection() {
+    let (mut vm, [_, reply]) = release_connection();
+    vm.set_rules(&[allow_port(Egress, 0), allow_port(Egress, 53)]);
+    return_without_handoff(&mut vm);
+    vm.assert_forwarded(&reply);
+}

@@ -214,6 +214,7 @@ impl AgentFixture {
         let (policies, identity) = (policies.iter().copied().map(parse_id).collect(), Default::default());
         let view = VmView {
             arrival: Default::default(),
+            origin: Default::default(),
             modified: revision,
             spec_version: revision,
             tenant: parse_id("acme"),

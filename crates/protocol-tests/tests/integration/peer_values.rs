@@ -112,6 +112,7 @@ impl Generator {
     fn generate_view(&mut self) -> (Id, VmView) {
         let view = VmView {
             arrival: Default::default(),
+            origin: Default::default(),
             modified: Revision(self.pick_number()),
             spec_version: Revision(self.pick_number()),
             tenant: self.pick_id(),

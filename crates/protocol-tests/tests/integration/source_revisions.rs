@@ -3,7 +3,7 @@
 use epochwall_encoding::Extension;
 use epochwall_protocol::Epoch;
 use epochwall_protocol::feature_level::LEVEL_4;
-use epochwall_protocol::messages::Arrival;
+use epochwall_protocol::messages::{Arrival, FirstArrival};
 use epochwall_state::command::{Author, ClockReading, Command, Idempotency, Origin, Refusal, Request};
 use epochwall_state::{
     AuditNote, AuditScope, BatchItem, BulkEdit, Quota, Resource, SOURCE_RETENTION_MS, SourceRevision, SourceWrites,
@@ -180,7 +180,7 @@ fn only_the_placement_after_an_unplacement_assumes_connections() {
     let epoch = unplace(&mut fixture, "vm", epoch);
     let (epoch, arrival) = place(&mut fixture, "vm", epoch);
     assert_eq!(arrival, Arrival::Migration);
-    assert_eq!(place(&mut fixture, "vm", epoch).1, Arrival::Placement);
+    assert_eq!(place(&mut fixture, "vm", epoch).1, Arrival::Return(epoch, FirstArrival::Migration));
 
     fixture.accept(put_vm("new", &[]));
     let epoch = unplace(&mut fixture, "new", Epoch::ZERO);

@@ -98,6 +98,7 @@ fn list_effect_kinds() -> [EffectKind; 4] {
     let (mac, addresses) = (Some("52:54:00:12:34:56".parse().unwrap()), vec!["10.0.0.2/32".parse().unwrap()]);
     let view = VmView {
         arrival: Default::default(),
+        origin: Default::default(),
         modified: Revision(26),
         spec_version: Revision(16),
         tenant: parse_id("acme"),

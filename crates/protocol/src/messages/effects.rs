@@ -117,6 +117,19 @@ pub struct VmView {
     pub revocations: Extension<RevocationRecord, { tags::VM_RECORD }>,
     /// Of the receiving host's newest grant. Without it, the guest may have connections.
     pub arrival: Extension<Arrival, { tags::VM_ARRIVAL }>,
+    /// Only for the host that the VM is placed on. An ordinary [`Arrival::Placement`] has none.
+    pub origin: Extension<Box<GuestOrigin>, { tags::GUEST_ORIGIN }>,
+}
+
+/// What a host that lacks a guest's table needs to know besides the [`Arrival`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestOrigin {
+    /// The guest has been on this host from this revision on, so a later reboot has ended its connections.
+    pub since: Revision,
+    /// The host that it has come from, and that host's last epoch. The table of that epoch has each of its flows, or a gap.
+    pub previous_host: Option<(Id, Epoch)>,
+    /// A restore may have lost the guest's move to this host, so even a placement may be of a running guest.
+    pub may_be_running: bool,
 }
 
 /// How a guest comes to a host.
@@ -124,7 +137,7 @@ pub struct VmView {
 pub enum Arrival {
     /// From another host.
     Migration,
-    /// It stays on the source of a migration, which it first came to at that epoch and in that way. The host may have missed that.
+    /// It stays on the host that it first came to at that epoch and in that way. The host may have missed that.
     Return(Epoch, FirstArrival),
     /// It starts there, and so has no connections.
     Placement,

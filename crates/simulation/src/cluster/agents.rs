@@ -1,24 +1,24 @@
 //! The runtime of an agent. The oracle stands in for its datapath.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use az::Az;
 use epochwall_agent_core::{
-    Agent, AgentAction, AgentConfig, IndexReplacement, ReleaseError, SavedAgent, StagedSource, TableLabel,
+    Agent, AgentAction, AgentConfig, IndexReplacement, LossCause, ReleaseError, SavedAgent, StagedSource, TableLabel,
     TransferAdmission,
 };
 use epochwall_lease::Datagram;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::messages::{AgentToRelay, Handoff, MigrationOutcome, RelayToAgent, SessionSecret};
+use epochwall_protocol::messages::{AgentToRelay, Handoff, MigrationOutcome, Peer, RelayToAgent, SessionSecret};
 use epochwall_protocol::{Epoch, LinkId, Location, Revision, Time};
 use rand::Rng;
 
 use super::events::{Machine, STALL_POLL_INTERVAL};
 use super::network::{CLIENT, Message, SERVER, Service};
 use super::{Cluster, Exit, Fault, Input, NodeId};
-use crate::oracle::ConnectionTables;
+use crate::oracle::{ConnectionTable, ConnectionTables};
 use crate::workload::{LARGE_RULE_COUNT, LinearIndex};
 
 #[derive(Debug, Default)]
@@ -30,7 +30,7 @@ pub(super) struct AgentNode {
     staged_sources: Vec<StagedSource>,
     /// `staged_sources` is no longer written.
     is_staging_file_stalled: bool,
-    /// The VM of each [`AgentAction::RecordLoss`].
+    /// The VM of each [`AgentAction::RecordLoss`] that can drop the flows of a new guest.
     table_losses: Vec<Id>,
     /// For the tables that were told, whether their rules from before a restore or a recovery are known.
     earlier_rules: BTreeMap<Id, bool>,
@@ -40,6 +40,10 @@ pub(super) struct AgentNode {
     table_files: ConnectionTables,
     /// The value of [`Agent::has_every_table`] that is kept with `table_files`.
     has_every_table: bool,
+    /// The value of [`Agent::get_previous_boot_revision`] that is kept with it.
+    previous_boot_revision: Option<Revision>,
+    /// The next process knows that it is the first since the boot.
+    has_rebooted: bool,
     /// The encoded state and the connection tables that a graceful restart passes on.
     saved: Option<(Vec<u8>, ConnectionTables)>,
     connection_attempt_count: u64,
@@ -57,9 +61,11 @@ struct AgentProcess {
     /// The datagrams that wait in the socket.
     datagrams: Vec<Datagram>,
     /// Every handoff that has arrived, with its sender. The index is the link id.
-    handoffs: Vec<(NodeId, Handoff, BTreeSet<Epoch>)>,
+    handoffs: Vec<(NodeId, Handoff, ConnectionTable)>,
     /// The handoffs that are ahead of the agent's view.
     early_handoffs: Vec<usize>,
+    /// The handoffs that this process has sent, and that are neither confirmed nor cancelled.
+    deliveries: BTreeMap<Id, (Peer, Handoff)>,
 }
 
 impl Cluster {
@@ -94,8 +100,11 @@ impl Cluster {
                 let (mut agent, tables) =
                     (Agent::new(config, machine.secrets.clone(), now), std::mem::take(&mut machine.table_files));
                 tables.keys().for_each(|vm| agent.inherit_table(vm.clone(), machine.table_labels[vm].clone(), now));
-                if !machine.has_every_table {
+                if !machine.has_every_table && !machine.has_rebooted {
                     agent.record_table_loss(now);
+                }
+                if let Some(revision) = machine.previous_boot_revision.filter(|_| machine.has_every_table) {
+                    agent.inherit_previous_boot_revision(revision);
                 }
                 (agent, tables)
             }
@@ -110,8 +119,11 @@ impl Cluster {
         if let Some(position) = position {
             agent.inherit_position(position);
         }
-        let (links, datagrams, handoffs, early_handoffs) = Default::default();
-        machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs });
+        if std::mem::take(&mut machine.has_rebooted) {
+            agent.record_reboot();
+        }
+        let (links, datagrams, handoffs, early_handoffs, deliveries) = Default::default();
+        machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs, deliveries });
         self.oracle.record_start(node, host, tables);
         self.drive_agent(node, |_, _| {});
     }
@@ -130,6 +142,7 @@ impl Cluster {
         let machine = self.get_agent_node(node);
         let agent = machine.process.take().expect("the node is running").agent;
         machine.has_every_table = agent.has_every_table() && exit != Exit::PowerLoss;
+        machine.previous_boot_revision = agent.get_previous_boot_revision();
         match exit {
             Exit::Upgrade => {
                 let saved = agent.save();
@@ -144,6 +157,33 @@ impl Cluster {
     pub fn clear_runtime_directory(&mut self, node: NodeId) {
         let machine = self.get_agent_node(node);
         (machine.table_files, machine.has_every_table) = Default::default();
+    }
+
+    /// Makes the next agent of `node`, which has lost power, notice the reboot. Otherwise it takes its tables for lost.
+    pub fn mark_reboot(&mut self, node: NodeId) {
+        self.get_agent_node(node).has_rebooted = true;
+    }
+
+    /// Sends every unconfirmed handoff again, as a real link does until it gets an answer.
+    pub fn repeat_handoffs(&mut self) {
+        for node in Vec::from_iter(self.agents.keys().copied().filter(|&node| self.is_responsive(node))) {
+            for (peer, handoff) in self.get_process(node).deliveries.clone().into_values() {
+                self.perform_action(node, AgentAction::SendHandoff { peer, handoff });
+            }
+        }
+    }
+
+    pub(super) fn confirm_handoff(&mut self, node: NodeId, vm: &Id, epoch: Epoch) {
+        self.get_process(node).deliveries.retain(|id, (_, handoff)| (id, handoff.epoch) != (vm, epoch));
+        self.drive_agent(node, |agent, now| agent.handle_handoff_confirmed(vm, epoch, now));
+    }
+
+    /// Like the runtime, this uses the newest label, so that it can precede the label's action.
+    fn apply_table_label(&mut self, node: NodeId, vm: &Id) {
+        let (label, now) = (self.get_process(node).agent.get_table_label(vm).cloned(), self.read_clock(node));
+        if let Some((table, label)) = self.oracle.get_tables(node).get_mut(vm).zip(label) {
+            table.apply_label(&label, now);
+        }
     }
 
     /// Removes one table of the stopped agent of `node`, as if that had crashed before it created the file.
@@ -284,7 +324,7 @@ impl Cluster {
         self.drive_agent(node, |agent, now| agent.handle_index_built(build, LinearIndex(rules), now));
     }
 
-    pub(super) fn receive_handoff(&mut self, node: NodeId, sender: NodeId, handoff: Handoff, table: BTreeSet<Epoch>) {
+    pub(super) fn receive_handoff(&mut self, node: NodeId, sender: NodeId, handoff: Handoff, table: ConnectionTable) {
         let handoffs = &mut self.get_process(node).handoffs;
         handoffs.push((sender, handoff, table));
         let index = handoffs.len() - 1;
@@ -299,7 +339,9 @@ impl Cluster {
             TransferAdmission::Refused => return self.count("refused handoffs"),
             TransferAdmission::Accepted => self.count("admitted handoffs"),
         }
-        self.oracle.get_tables(node).entry(handoff.vm.clone()).and_modify(|own| own.extend(table));
+        if !self.get_process(node).agent.is_peer_table_unneeded(&handoff.vm, handoff.epoch) {
+            self.oracle.get_tables(node).entry(handoff.vm.clone()).and_modify(|own| own.merge_table(table, &handoff));
+        }
         self.drive_agent(node, |agent, now| _ = agent.handle_handoff(index as LinkId, &sender, &handoff, now));
     }
 
@@ -398,8 +440,14 @@ impl Cluster {
                 }
                 self.schedule(node, delay, Input::DeltaApplied(Box::new(body)));
             }
-            AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
-            AgentAction::RecordLoss { vm, .. } => self.get_agent_node(node).table_losses.push(vm),
+            AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, Default::default())),
+            AgentAction::RecordLoss { vm, cause, .. } => {
+                let epoch = self.get_process(node).agent.get_table_label(&vm).map_or(Epoch::ZERO, |label| label.epoch);
+                self.oracle.get_tables(node).entry(vm.clone()).and_modify(|table| table.record_loss(epoch));
+                if !matches!(cause, LossCause::UnknownGuest(_)) {
+                    self.get_agent_node(node).table_losses.push(vm);
+                }
+            }
             AgentAction::RecordUnknownRules { vm, .. } => {
                 self.get_agent_node(node).earlier_rules.insert(vm, false);
             }
@@ -408,8 +456,12 @@ impl Cluster {
             }
             AgentAction::MarkOutdated { vm, .. } => self.get_agent_node(node).outdated_tables.push(vm),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
-            AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, *label)),
+            AgentAction::LabelTable { vm, label } => {
+                self.apply_table_label(node, &vm);
+                self.get_agent_node(node).table_labels.insert(vm, *label);
+            }
             AgentAction::SetGates { lease_deadline, gates } => {
+                gates.iter().for_each(|(vm, _)| self.apply_table_label(node, vm));
                 // The earlier replacements must reach the oracle first. The review stays pending for the agent.
                 let end_time = self.get_agent_node(node).slot_review.as_ref().map(|&(_, end_time)| end_time);
                 self.publish_reviewed_replacements(node);
@@ -424,10 +476,13 @@ impl Cluster {
             }
             AgentAction::StartTransfer { vm, epoch, .. } => {
                 assert!(self.oracle.get_tables(node).contains_key(&vm), "a transfer of {vm} has no connection table");
+                self.get_process(node).deliveries.remove(&vm);
                 self.schedule_soon(node, Input::PeerContacted(vm, epoch));
             }
             AgentAction::SendHandoff { peer, handoff } => {
                 self.oracle.record_handoff(node, &handoff);
+                self.apply_table_label(node, &handoff.vm);
+                self.get_process(node).deliveries.insert(handoff.vm.clone(), (peer.clone(), handoff.clone()));
                 let table = self.oracle.get_tables(node)[&handoff.vm].clone();
                 self.send_unlinked(node, self.find_node(&peer.handoff_address), Message::Handoff(handoff, table));
             }
@@ -437,7 +492,8 @@ impl Cluster {
                 self.send_unlinked(node, source, Message::HandoffConfirmed(vm, epoch));
             }
             AgentAction::SetWitnesses(view) => self.nodes[node].witness_record = Some(view),
-            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) => {}
+            AgentAction::CancelTransfer(vm) => drop(self.get_process(node).deliveries.remove(&vm)),
+            AgentAction::SetRevokedSerials(_) => {}
         }
     }
 

@@ -1,7 +1,6 @@
 //! Links, and the messages that travel outside them. A partition holds packets back, as retransmission would, but loses
 //! datagrams.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use az::Az;
@@ -14,6 +13,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::{Cluster, Fault, Input, NodeId};
+use crate::oracle::ConnectionTable;
 
 /// The longest time for which a connection to a machine that has vanished appears open.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -47,7 +47,7 @@ pub(super) enum Message {
     LeaseRequest(Datagram),
     LeaseReply(Datagram),
     /// With the contents of the connection table.
-    Handoff(Handoff, BTreeSet<Epoch>),
+    Handoff(Handoff, ConnectionTable),
     HandoffConfirmed(Id, Epoch),
 }
 
@@ -292,9 +292,7 @@ impl Cluster {
             Message::LeaseRequest(datagram) => self.answer_lease_request(node, sender, &datagram),
             Message::LeaseReply(datagram) => self.receive_lease_reply(node, datagram),
             Message::Handoff(handoff, table) => self.receive_handoff(node, sender, handoff, table),
-            Message::HandoffConfirmed(vm, epoch) => {
-                self.drive_agent(node, |agent, now| agent.handle_handoff_confirmed(&vm, epoch, now));
-            }
+            Message::HandoffConfirmed(vm, epoch) => self.confirm_handoff(node, &vm, epoch),
         }
     }
 

@@ -81,6 +81,7 @@ impl Host {
         } else {
             tables.clear();
             self.agent = Agent::new(config, self.secrets.clone(), self.now);
+            self.agent.record_table_loss(self.now);
         }
         oracle.record_start(self.index, self.id.clone(), tables);
     }
@@ -156,6 +157,7 @@ impl Host {
             AgentAction::CreateTable(vm) => drop(oracle.get_tables(self.index).insert(vm, Default::default())),
             AgentAction::DropTable(vm) => drop(oracle.get_tables(self.index).remove(&vm)),
             AgentAction::SetGates { lease_deadline, gates } => {
+                gates.iter().for_each(|(vm, _)| self.apply_table_label(vm, oracle));
                 oracle.record_gates(self.index, session, convert_deadline(lease_deadline), gates, NOW);
             }
             AgentAction::ReplaceIndexes(replacements) => {
@@ -168,9 +170,12 @@ impl Host {
             AgentAction::SendHandoff { peer, handoff } => return Some(self.send_handoff(peer.host, handoff, oracle)),
             AgentAction::ConfirmHandoff(link) => return Some(Output::Confirmation(link.az::<usize>())),
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
-            AgentAction::LabelTable { .. }
-            | AgentAction::MarkOutdated { .. }
-            | AgentAction::RecordLoss { .. }
+            AgentAction::LabelTable { vm, .. } => self.apply_table_label(&vm, oracle),
+            AgentAction::RecordLoss { vm, .. } => {
+                let epoch = self.agent.get_table_label(&vm).map(|label| label.epoch).unwrap_or_default();
+                oracle.get_tables(self.index).entry(vm).and_modify(|table| table.record_loss(epoch));
+            }
+            AgentAction::MarkOutdated { .. }
             | AgentAction::RecordUnknownRules { .. }
             | AgentAction::ConfirmRestoredTable { .. }
             | AgentAction::CancelTransfer(_)
@@ -178,6 +183,12 @@ impl Host {
             | AgentAction::SetWitnesses(_) => {}
         }
         None
+    }
+
+    fn apply_table_label(&self, vm: &Id, oracle: &mut Oracle) {
+        if let Some((table, label)) = oracle.get_tables(self.index).get_mut(vm).zip(self.agent.get_table_label(vm)) {
+            table.apply_label(label, self.now);
+        }
     }
 
     fn send_handoff(&self, target: Id, handoff: Handoff, oracle: &mut Oracle) -> Output {

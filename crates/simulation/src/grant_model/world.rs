@@ -22,7 +22,7 @@ use super::host::{Host, Output};
 use super::leases::{add_floor, install_witness};
 use super::uploads::UploadEntries;
 use super::{Bounds, Step};
-use crate::oracle::Oracle;
+use crate::oracle::{ConnectionTable, Oracle};
 use crate::workload::{Edit, LinearIndex, load_bulk, parse_id, put_policy, put_vm};
 
 pub(super) const TERM: Term = Term(1);
@@ -40,7 +40,7 @@ pub(super) struct Delivery {
     pub source: usize,
     pub target: Id,
     pub handoff: Handoff,
-    pub table: BTreeSet<Epoch>,
+    pub table: ConnectionTable,
 }
 
 #[derive(Clone, Debug)]
@@ -332,7 +332,12 @@ impl World {
         if self.hosts[target].agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch, now)
             == TransferAdmission::Accepted
         {
-            self.oracle.get_tables(target).entry(handoff.vm.clone()).and_modify(|own| own.extend(table));
+            if !self.hosts[target].agent.is_peer_table_unneeded(&handoff.vm, handoff.epoch) {
+                self.oracle
+                    .get_tables(target)
+                    .entry(handoff.vm.clone())
+                    .and_modify(|own| own.merge_table(table, &handoff));
+            }
             self.update_host(target, |host, _| {
                 _ = host.agent.handle_handoff(index as LinkId, &sender, &handoff, host.now)
             });

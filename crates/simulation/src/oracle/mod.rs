@@ -5,6 +5,7 @@
 
 mod dependencies;
 mod fleet;
+mod guests;
 mod ledger;
 pub(crate) mod revisions;
 mod revocations;
@@ -24,6 +25,8 @@ use epochwall_protocol::{Epoch, Revision, SessionId, Time};
 use epochwall_state::Tables;
 use epochwall_state::command::{Command, Outcome, Request};
 
+pub use self::guests::ConnectionTable;
+use self::guests::Guests;
 pub use self::ledger::Ledger;
 use self::ledger::Subject;
 use self::truncations::Truncations;
@@ -34,8 +37,7 @@ const CLAIM_FIELD_INDEX: usize = 4;
 
 /// Identifies an agent process. A host can have two.
 pub type ProcessId = usize;
-/// For each VM, the epochs under which the connections in its table were opened.
-pub type ConnectionTables = BTreeMap<Id, BTreeSet<Epoch>>;
+pub type ConnectionTables = BTreeMap<Id, ConnectionTable>;
 
 #[derive(Clone, Debug)]
 struct PublishedGate {
@@ -67,6 +69,10 @@ pub struct Oracle {
     datapaths: BTreeMap<ProcessId, Datapath>,
     acknowledged: BTreeMap<Subject, u64>,
     truncations: Truncations,
+    /// Where a guest runs after lost entries is unknown, so each starts again then.
+    guests: Guests,
+    /// The first process of each host. Any other is on a second machine.
+    first_processes: BTreeMap<Id, ProcessId>,
     /// The store has no record of what was revoked through this revision.
     pub(crate) unrecorded_revision: Revision,
     /// The greatest revision through which an agent has taken every change for acknowledged.
@@ -100,6 +106,9 @@ impl Oracle {
         if matches!(request.command, Command::OpenSession { .. } | Command::VerifyHistory { .. }) {
             self.truncations.record_service();
         }
+        if outcome.revision == revision {
+            self.guests.record_command(&self.ledger, &request.command, revision);
+        }
         let result = self.ledger.record(revision, request, outcome, now);
         self.record_result(result.map_err(|error| format!("P3: {error}")));
         self.check_gates(now);
@@ -118,7 +127,7 @@ impl Oracle {
     /// A restore loses the changes after `backup` by design, but no epoch or version may repeat.
     pub fn record_restore(&mut self, backup: Ledger, tables: &Tables, now: Time) {
         self.truncations.record_restore(self.ledger.history);
-        self.ledger = backup;
+        (self.ledger, self.guests) = (backup, Guests::default());
         self.ledger.start_history(tables);
         (self.unrecorded_revision, self.reported_revision) =
             (self.unrecorded_revision.max(Revision(tables.history)), Revision::ZERO);
@@ -129,7 +138,7 @@ impl Oracle {
     /// The log has lost the entries after `end`. `earlier` is the oracle from when that was the last one.
     pub fn record_disk_loss(&mut self, earlier: Self, end: Position) {
         self.truncations.record_disk_loss(end);
-        self.ledger = earlier.ledger;
+        (self.ledger, self.guests) = (earlier.ledger, Guests::default());
         self.acknowledged = earlier.acknowledged;
         self.forwarded = earlier.forwarded;
         self.reported_revision = earlier.reported_revision;
@@ -153,6 +162,7 @@ impl Oracle {
     }
 
     pub fn record_start(&mut self, process: ProcessId, host: Id, tables: ConnectionTables) {
+        self.first_processes.entry(host.clone()).or_insert(process);
         let datapath = Datapath {
             host,
             lease_deadline: Time::ZERO,
@@ -171,6 +181,24 @@ impl Oracle {
 
     pub fn get_tables(&mut self, process: ProcessId) -> &mut ConnectionTables {
         &mut self.datapaths.get_mut(&process).expect("the process is running").tables
+    }
+
+    /// The guest of `vm` has ended with its host's boot.
+    pub fn record_guest_exit(&mut self, vm: &Id) {
+        self.guests.record_guest_exit(vm);
+    }
+
+    /// Fails unless the host that forwards `vm` has every connection of its guest, and no gap.
+    pub fn check_complete_table(&self, vm: &Id, now: Time) -> Result<(), String> {
+        let (host, gate) = self.find_forwarder(vm.as_str(), now).ok_or_else(|| format!("no host forwards {vm}"))?;
+        let is_forwarder = |datapath: &&Datapath| datapath.host == *host && datapath.gates.contains_key(vm);
+        let table = &self.datapaths.values().find(is_forwarder).expect("the host forwards").tables[vm];
+        let missing_epochs = self.guests.list_missing_epochs(vm, gate.epoch, table);
+        require!(
+            missing_epochs.is_empty() && !table.has_gap(),
+            "P6: {host} forwards {vm} with {table:?}, which has a gap or lacks the connections of {missing_epochs:?}"
+        );
+        Ok(())
     }
 
     /// Call this before the agent's actions, which close the gate.
@@ -274,6 +302,7 @@ impl Oracle {
     pub fn hash_observations(&self, hasher: &mut impl Hasher) {
         (&self.violation, &self.acknowledged, &self.forwarded, &self.released_epochs, &self.releasing_sessions)
             .hash(hasher);
+        self.guests.hash(hasher);
         self.datapaths.values().for_each(|datapath| (datapath.lease_deadline, &datapath.tables).hash(hasher));
     }
 
@@ -451,16 +480,20 @@ impl Oracle {
             .copied()
             .unwrap_or(Revision::ZERO);
         require!(
-            table.iter().all(|&old| old >= Epoch::from_revision(created)),
+            table.epochs.iter().all(|&old| old >= Epoch::from_revision(created)),
             "P5: {prefix} with a deleted VM's connections {table:?}"
         );
         self.epoch_creations.insert((vm.clone(), epoch), created);
         let is_same_vm = |&old: &Epoch| self.epoch_creations.get(&(vm.clone(), old)).is_none_or(|&it| it == created);
         require!(
-            table.iter().all(is_same_vm),
+            table.epochs.iter().all(is_same_vm),
             "P5: {prefix} with the connections {table:?} of a VM that a restore lost"
         );
-        table.insert(epoch);
-        Ok(())
+        if self.first_processes[host] != process {
+            self.guests.record_duplicate(vm);
+        }
+        let result = self.guests.check_forwarding(vm, epoch, table);
+        table.epochs.insert(epoch);
+        result.map_err(|error| format!("P5: {prefix} with {error}"))
     }
 }

@@ -163,7 +163,7 @@ fn connections_survive_a_round_trip() {
         scenario.migrate(source, target);
         scenario.migrate(target, source);
         let table = &scenario.oracle.get_tables(source)["vm"];
-        assert!(table.contains(&first_epoch) && table.len() == 3, "{table:?}");
+        assert!(table.contains(&first_epoch) && table.epochs.len() == 3, "{table:?}");
         assert!(!scenario.oracle.get_tables(target).contains_key("vm"));
     });
 }

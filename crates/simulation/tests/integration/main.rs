@@ -37,6 +37,7 @@ mod slot_model;
 mod slot_reviews;
 mod storms;
 mod stride_model;
+mod table_descent;
 mod table_gaps;
 mod tables;
 mod takeovers;

@@ -172,7 +172,7 @@ fn target_whose_copy_is_from_before_a_recovery_of_the_source_has_a_gap() {
         scenario.wait(LEASE * 3);
         scenario.repair_all();
         scenario.wait_for_gate(LEASE * 3, target);
-        assert!(scenario.count_table_losses(target, "vm") > 0);
+        assert!(has_gap(scenario, target));
         assert!(scenario.has_outdated_table(target, "vm"));
     });
 }

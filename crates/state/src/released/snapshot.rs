@@ -197,6 +197,7 @@ impl From<Vm> for crate::Vm {
             grants,
             latest_epoch,
             detached_epoch: Default::default(),
+            residence: Default::default(),
             migration,
             revocations: Default::default(),
         }
@@ -229,8 +230,17 @@ struct Migration {
 impl From<Migration> for crate::Migration {
     fn from(Migration { source, target, epoch, result, handoff }: Migration) -> Self {
         let result = result.map(|(decision, revision)| (decision.into(), revision));
-        let (reverted_epoch, source_arrival) = Default::default();
-        Self { source, target, epoch, result, handoff: handoff.map(Into::into), reverted_epoch, source_arrival }
+        let (reverted_epoch, source_arrival, source_epoch) = Default::default();
+        Self {
+            source,
+            target,
+            epoch,
+            result,
+            handoff: handoff.map(Into::into),
+            reverted_epoch,
+            source_arrival,
+            source_epoch,
+        }
     }
 }
 

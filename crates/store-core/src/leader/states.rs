@@ -205,6 +205,7 @@ mod tests {
         let peer = Peer { host: id.clone(), handoff_address: String::from_utf8(vec![0; MAX_EFFECT_BYTES]).unwrap() };
         let view = VmView {
             arrival: Default::default(),
+            origin: Default::default(),
             modified: Revision(1),
             spec_version: Revision(1),
             tenant: id.clone(),

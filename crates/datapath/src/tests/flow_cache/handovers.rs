@@ -149,7 +149,8 @@ fn a_table_of_another_epoch_gets_no_slots() {
 
 #[test]
 fn a_connection_that_needs_both_rules_leaves_the_cache() {
-    let mut vm = CachedVm::new(&[allow_port(Egress, 0)]);
+    let mut vm = CachedVm::new(&[allow_port(Egress, 0), allow_port(Ingress, 0)]);
+    vm.change_gate(|plain| plain.set_rules(&[allow_port(Egress, 0)]));
     let segment = Packet::create_tcp(FAMILIES[0], Egress, [9, 80], ACK);
     assert_eq!([SYN, ACK].map(|flags| vm.send_packet(&segment.with_flags(flags))), [Miss, Hit]);
     vm.table.mark_outdated(0);
