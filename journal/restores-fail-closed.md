@@ -34,7 +34,7 @@ Such agents are no longer supported.
 ## Traffic
 
 An exit code closes no gate: the backup's rules apply 30 s after the start. `--hold-sessions` refuses `OpenSession` in the state, so it outlasts elections, and writes are acknowledged at once because they have no holders.
-It is not the default, because an unattended restore would then never pass traffic; the manual's checklist uses it. Opening sessions with closed gates would also show the hosts that joined after the backup,
+Release 0.4 did not make it the default, because an unattended restore would then never pass traffic. That [was wrong](bugs/bug-default-restore-resumes.md), and since 0.5 resuming is the option. Opening sessions with closed gates would also show the hosts that joined after the backup,
 but needs a new message that agents of 0.3 would ignore. So the operator reconciles once more after the release.
 
 ## Tokens

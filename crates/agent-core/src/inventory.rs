@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::lineage::Position;
@@ -36,6 +37,7 @@ pub struct FinalView {
     lease_duration: Duration,
     /// `lease_deadline` as a Unix time, which outlasts a reboot, and does not drift until the operator reconciles.
     unix_deadline: Option<Duration>,
+    scoped_fleet_policies: Extension<Vec<Id>, { tags::SCOPED_FLEET_POLICIES }>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -67,6 +69,9 @@ impl<I: RuleIndex> Agent<I> {
             lease_deadline: Some(session.lease_deadline),
             lease_duration: session.renewer.get_lease_duration(),
             unix_deadline: None,
+            scoped_fleet_policies: Extension::new(
+                self.vms.graph.fleet.list_scopes().map(|(policy, _)| policy.clone()).collect(),
+            ),
         };
         let views = &mut self.final_views.views;
         views.insert(position.history, Arc::new(view));
@@ -150,6 +155,7 @@ impl FinalView {
             versions: self.versions.clone(),
             fleet_version: self.fleet_version,
             lease_ages: self.compute_lease_ages(now, unix_time),
+            scoped_fleet_policies: self.scoped_fleet_policies.clone(),
         }
     }
 }
@@ -180,6 +186,7 @@ mod tests {
             lease_deadline: Some(Duration::from_secs(DEADLINE_SECONDS)),
             lease_duration: Duration::from_secs(6),
             unix_deadline: Some(Duration::from_secs(UNIX_DEADLINE_SECONDS)),
+            scoped_fleet_policies: Extension::NONE,
         }
     }
 

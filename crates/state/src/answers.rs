@@ -1,13 +1,19 @@
 //! What requests have been answered since a restore. A write that changed nothing is an answer too, so versions cannot
 //! replace this record. It is empty unless a restore was made at [`LEVEL_3`](epochwall_protocol::feature_level::LEVEL_3).
 
+mod fleet;
+mod nic_lists;
+
 use epochwall_encoding::{Extension, tags};
 use epochwall_policy::{Id, NicIdentity};
 use epochwall_protocol::content::DependencyId;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::{HistoryId, Revision};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub(super) use self::fleet::FleetAnswers;
+use self::nic_lists::{NicListAnswers, iter_network_subjects};
 use super::vm_edits::{RELEASED_SPEC_FIELD_COUNT, SPEC_FIELD_COUNT};
 use super::{NicAnswers, PolicyLists, State, Tables, VmEdit};
 use crate::command::{Command, LostWrite};
@@ -24,11 +30,12 @@ pub struct VmAnswers {
     pub fields: [Revision; SPEC_FIELD_COUNT],
     pub placement: Revision,
     pub deletion: Revision,
-    /// Of a write of the whole specification, which decides every additional NIC.
+    /// Of a write of the whole specification, which decides every additional NIC, apart from `network` and `policies`.
     pub replacement: Revision,
     /// The additional NICs before the first edit of that list in a history, with the revision of that edit. A client may send the whole
     /// list to change one NIC, so an edit answers only what differs from this.
     pub unedited_nics: Option<(Revision, Vec<(Id, NicIdentity)>)>,
+    nic_lists: Extension<Box<NicListAnswers>, { tags::NIC_LIST_ANSWERS }>,
 }
 
 type AddedFields = Extension<Vec<Revision>, { tags::ADDED_FIELD_ANSWERS }>;
@@ -67,7 +74,7 @@ pub struct Answers {
     pub nics: OrdMap<Id, Vec<(Id, NicAnswers)>>,
     /// The revision of each last replacement or deletion. A patch says nothing about the other rules.
     pub dependencies: OrdMap<DependencyId, Revision>,
-    /// The revision of the last replacement of the list of fleet policies.
+    /// The revision of the last write of the list of fleet policies. See [`FleetAnswers`].
     pub fleet: Option<Revision>,
     /// The last history in which a reconciliation was finished, which covers every earlier one.
     pub reconciled_history: Option<HistoryId>,
@@ -104,6 +111,10 @@ pub(super) enum Subject {
     UneditedNics(Id, Vec<(Id, NicIdentity)>),
     /// The list of policies of a VM's additional NIC.
     NicList(Id, Id),
+    NicNetwork(Id, Id),
+    ListForm(Id, Box<NicListAnswers>),
+    /// Every field of a VM, and of each of its additional NICs.
+    ExactReplacement(Id),
     Placement(Id),
     Dependency(DependencyId),
     Fleet,
@@ -115,6 +126,17 @@ const ADDITIONAL_NICS_INDEX: usize = RELEASED_SPEC_FIELD_COUNT - 1;
 fn list_partial_nic_subjects(id: &Id, nics: &[(Id, NicIdentity)]) -> [Subject; 2] {
     let given_fields = std::array::from_fn(|index| index == ADDITIONAL_NICS_INDEX);
     [Subject::UneditedNics(id.clone(), nics.to_vec()), Subject::Fields(id.clone(), given_fields)]
+}
+
+impl VmAnswers {
+    /// Returns whether a request after `revision` has named any part of the additional NICs.
+    pub(super) fn has_nic_answer(&self, revision: Revision) -> bool {
+        self.fields[ADDITIONAL_NICS_INDEX] > revision
+    }
+
+    pub(super) fn from_deletion(deletion: Revision) -> Self {
+        Self { deletion, ..Self::default() }
+    }
 }
 
 impl Tables {
@@ -151,12 +173,23 @@ impl State {
             }
             Command::EditVm { id, edit, tenant: None } => self.list_edit_subjects(id, edit),
             Command::ReconcileVm { id, write: LostWrite::Create(edit) | LostWrite::Edit(edit) } => {
-                [Subject::Reconciliation(id.clone())].into_iter().chain(self.list_edit_subjects(id, edit)).collect()
+                // The answers about single NICs are those of requests alone.
+                let subjects = match self.feature_level >= LEVEL_5 {
+                    true => [Subject::Fields(id.clone(), edit.list_given_fields())]
+                        .into_iter()
+                        .chain(edit.additional_nics.as_ref().map(|_| Subject::ExactReplacement(id.clone())))
+                        .collect(),
+                    false => self.list_edit_subjects(id, edit),
+                };
+                [Subject::Reconciliation(id.clone())].into_iter().chain(subjects).collect()
             }
             Command::ReconcileVm { id, write: LostWrite::Place { .. } } => {
                 vec![Subject::Reconciliation(id.clone()), Subject::Placement(id.clone())]
             }
-            Command::PutVm { id, .. } => vec![Subject::Fields(id.clone(), [true; _])],
+            Command::PutVm { id, .. } => [Subject::Fields(id.clone(), [true; _])]
+                .into_iter()
+                .chain((self.feature_level >= LEVEL_5).then(|| Subject::ExactReplacement(id.clone())))
+                .collect(),
             Command::PlaceVm { id, .. }
             | Command::UnplaceVm { id, .. }
             | Command::PrepareMigration { id, .. }
@@ -178,7 +211,10 @@ impl State {
             | Command::PutAddressSet { .. }
             | Command::DeleteAddressSet { .. } => Vec::from_iter(command.get_dependency_id().map(Subject::Dependency)),
             Command::Transact(writes) => writes.iter().flat_map(|write| self.list_subjects(&write.command)).collect(),
-            Command::SetFleetPolicies { .. } | Command::WriteFleetPolicies(_) => vec![Subject::Fleet],
+            // From level 5, such a write records its own answers.
+            Command::SetFleetPolicies { .. } | Command::WriteFleetPolicies(_) if self.feature_level < LEVEL_5 => {
+                vec![Subject::Fleet]
+            }
             _ => Vec::new(),
         }
     }
@@ -190,14 +226,20 @@ impl State {
         let (mut subjects, mut given_fields) = (self.list_nic_list_subjects(id, edit), edit.list_given_fields());
         if let Some((vm, nics)) = self.get_vm(id.as_str()).zip(edit.additional_nics.as_ref()) {
             subjects.extend(list_partial_nic_subjects(id, &vm.spec.identity.additional_nics));
-            // An edit that leaves a NIC its `policies` or `network` is no replacement.
-            given_fields[ADDITIONAL_NICS_INDEX] = edit.resolve_additional_nics(&vm.spec) == *nics;
+            given_fields[ADDITIONAL_NICS_INDEX] =
+                self.feature_level >= LEVEL_5 || edit.resolve_additional_nics(&vm.spec) == *nics;
+        }
+        if self.feature_level >= LEVEL_5 {
+            subjects.extend(iter_network_subjects(id, edit));
         }
         subjects.push(Subject::Fields(id.clone(), given_fields));
         subjects
     }
 
     fn list_nic_list_subjects(&self, id: &Id, edit: &VmEdit) -> Vec<Subject> {
+        if self.feature_level >= LEVEL_5 {
+            return self.list_explicit_list_subjects(id, edit);
+        }
         let Some(vm) = self.get_vm(id.as_str()).filter(|_| edit.decides_nic_policies()) else { return Vec::new() };
         let nics = &vm.spec.identity.additional_nics;
         let cleared = nics.iter().map(|(nic, _)| nic).filter(|_| *edit.policy_lists == Some(PolicyLists::Shared));
@@ -234,6 +276,14 @@ impl State {
                     }
                 }),
                 Subject::NicList(id, nic) => self.record_nic_list_answer(&id, &nic),
+                Subject::NicNetwork(id, nic) => self.record_nic_network_answer(&id, &nic),
+                Subject::ListForm(id, lists) => self.tables.answers.update_vm(id, is_reconciliation, |answers| {
+                    let exact_replacement = answers.get_list_answers().exact_replacement;
+                    *answers.nic_lists = Some(Box::new(NicListAnswers { exact_replacement, ..*lists.clone() }));
+                }),
+                Subject::ExactReplacement(id) => self.tables.answers.update_vm(id, is_reconciliation, |answers| {
+                    answers.nic_lists.get_or_insert_default().exact_replacement = revision;
+                }),
                 Subject::Placement(id) => {
                     self.tables.answers.update_vm(id, is_reconciliation, |answers| answers.placement = revision);
                 }

@@ -441,7 +441,7 @@ pub enum Command {
     RevokeSuspendedTokens,
     /// The operator accepts that the last restore may have lost changes which no host knows.
     AcceptLostChanges,
-    /// Ends `store init --hold-sessions`.
+    /// Ends a restore's hold of the sessions.
     ReleaseSessions,
     /// Lets revocation records drop their removals through this revision. It changes no rule.
     ExpireRevocations {
@@ -474,6 +474,8 @@ pub enum Command {
         id: Id,
         expected_epoch: Epoch,
     },
+    /// Void unless it advances the running timer of a revert. Proposed from feature level 5.
+    RecordRevertProgress(crate::RevertProgress),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

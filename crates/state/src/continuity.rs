@@ -90,6 +90,7 @@ impl State {
         (tables.restore, tables.restore_sources) = (self.restore.clone(), self.restore_sources.clone());
         (tables.tokens, tables.suspended_tokens) = (self.tokens.clone(), self.suspended_tokens.clone());
         tables.restore_review = self.restore_review;
+        tables.fleet_rollout.salt = self.fleet_rollout.salt;
         (tables.answers, tables.feature_level) = (self.answers.clone(), self.feature_level);
         tables.strides.is_unconfirmed = self.strides.is_unconfirmed;
         tables.rollback_tracking_start = self.rollback_tracking_start;

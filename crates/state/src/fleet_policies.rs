@@ -2,15 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use epochwall_encoding::Extension;
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM};
 use epochwall_protocol::Revision;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::messages::{FleetPolicies, Scope, Scopes};
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
 use super::{AuditNote, AuditScope, Detachment, State, Tables};
+use crate::answers::FleetAnswers;
 use crate::command::{Author, Outcome, Refusal};
 
 /// Every view of a VM carries the scopes.
@@ -33,6 +36,18 @@ pub struct PendingRevert {
     /// From the commit. `None` after a restore or a recovery, which may have lost the confirmation.
     pub timeout_ms: Option<u64>,
     author: Option<Author>,
+    /// `None` if the write of the list has started the timer, and no elapsed time is logged.
+    progress: Extension<RevertProgress, { tags::REVERT_PROGRESS }>,
+    /// What requests had decided of `previous` since a restore.
+    pub(super) previous_answers: Extension<FleetAnswers, { tags::PREVIOUS_FLEET_ANSWERS }>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevertProgress {
+    /// The revision that started the timer.
+    pub start: Revision,
+    /// A lower bound of the time since the commit of `start`.
+    pub elapsed_ms: u64,
 }
 
 /// What the store keeps beside the list, and no host needs.
@@ -40,8 +55,10 @@ pub struct PendingRevert {
 pub struct FleetRollout {
     pub pending_revert: Option<PendingRevert>,
     reverted_versions: OrdSet<Revision>,
-    /// Set by the first scope.
-    salt: Option<u64>,
+    /// Set by the first scope or restore.
+    pub(super) salt: Option<u64>,
+    /// See [`FleetAnswers`].
+    pub(super) scope_answers: Extension<BTreeMap<Id, Revision>, { tags::FLEET_SCOPE_ANSWERS }>,
 }
 
 impl FleetRollout {
@@ -58,6 +75,13 @@ impl FleetRollout {
 impl Tables {
     pub fn get_scope_salt(&self) -> u64 {
         self.fleet_rollout.salt.unwrap_or(self.history)
+    }
+
+    /// Returns the timeout and the progress of the pending revert, unless that is suspended.
+    pub fn find_running_revert(&self) -> Option<(Duration, RevertProgress)> {
+        let pending = self.fleet_rollout.pending_revert.as_ref()?;
+        let progress = pending.progress.unwrap_or(RevertProgress { start: self.fleet.version, elapsed_ms: 0 });
+        Some((Duration::from_millis(pending.timeout_ms?), progress))
     }
 
     /// Returns whether a pending revert would list the policy again.
@@ -107,20 +131,64 @@ impl Tables {
 }
 
 impl State {
+    /// A write that `is_conditional` follows a read, so each scope that it leaves unchanged may be a copy.
     pub(super) fn write_fleet_policies(
         &mut self,
         write: FleetWrite,
+        is_conditional: bool,
         author: Option<&Author>,
     ) -> Result<Outcome, Refusal> {
-        let timeout_ms = write.revert_after_ms;
+        let (timeout_ms, has_scopes) = (write.revert_after_ms, write.scopes.is_some());
         let list = self.resolve_fleet_write(write)?;
-        if list == self.fleet {
-            // A repeat that asks for a revert must not confirm the list, nor prolong the timer.
-            return if timeout_ms.is_some() { self.repeat_fleet_write() } else { self.cancel_revert() };
+        let is_given = |id: &&Id| has_scopes && (!is_conditional || list.get_scope(id) != self.fleet.get_scope(id));
+        let scoped_policies = list.policies.iter().filter(is_given).cloned().collect();
+        let outcome = match timeout_ms {
+            _ if list != self.fleet => {
+                let answers = Some(self.get_fleet_answers()).filter(|_| !self.restore_sources.is_empty());
+                let previous_answers = Extension(answers.filter(|_| self.feature_level >= LEVEL_5));
+                let (previous, author, progress) = (self.replace_fleet_list(list), author.cloned(), Extension::NONE);
+                self.tables.fleet_rollout.pending_revert =
+                    timeout_ms.map(|_| PendingRevert { previous, timeout_ms, author, progress, previous_answers });
+                self.accept()
+            }
+            Some(timeout_ms) => self.repeat_timed_write(timeout_ms, author),
+            None => self.cancel_revert(),
+        }?;
+        // A write that asks for a revert, and leaves none pending, confirms nothing.
+        if self.feature_level >= LEVEL_5 && timeout_ms.is_some() == self.fleet_rollout.pending_revert.is_some() {
+            self.tables.record_fleet_answer(scoped_policies);
         }
-        let previous = self.replace_fleet_list(list);
-        self.tables.fleet_rollout.pending_revert =
-            timeout_ms.map(|_| PendingRevert { previous, timeout_ms, author: author.cloned() });
+        Ok(outcome)
+    }
+
+    /// A repeat that asks for a revert must not confirm the list, nor prolong a running timer.
+    fn repeat_timed_write(&mut self, timeout_ms: u64, author: Option<&Author>) -> Result<Outcome, Refusal> {
+        let (start, level) = (self.revision, self.feature_level);
+        let Some(pending) = self.tables.fleet_rollout.pending_revert.as_mut().filter(|_| level >= LEVEL_5) else {
+            return self.repeat_fleet_write();
+        };
+        match pending.timeout_ms {
+            Some(running_ms) if timeout_ms < running_ms => Err(Refusal::InvalidFleetPolicies(format!(
+                "this list reverts {running_ms} ms after its first write, which revert_after_ms {timeout_ms} cannot \
+                 shorten; set the previous list instead"
+            ))),
+            Some(_) => self.repeat_fleet_write(),
+            None => {
+                (pending.timeout_ms, pending.author) = (Some(timeout_ms), author.cloned());
+                *pending.progress = Some(RevertProgress { start, elapsed_ms: 0 });
+                self.effects.prerequisites.push(self.tables.fleet.version);
+                self.accept()
+            }
+        }
+    }
+
+    pub(super) fn record_revert_progress(&mut self, progress: RevertProgress) -> Result<Outcome, Refusal> {
+        let is_later = |(_, logged): (_, RevertProgress)| {
+            logged.start == progress.start && logged.elapsed_ms < progress.elapsed_ms
+        };
+        let is_valid = self.find_running_revert().is_some_and(is_later);
+        let pending = self.tables.fleet_rollout.pending_revert.as_mut().filter(|_| is_valid).ok_or(Refusal::Void)?;
+        *pending.progress = Some(progress);
         self.accept()
     }
 
@@ -138,12 +206,17 @@ impl State {
         let is_current = version == self.fleet.version;
         let rollout = &mut self.tables.fleet_rollout;
         let pending = rollout.pending_revert.take_if(|pending| is_current && pending.timeout_ms.is_some());
-        let PendingRevert { previous, timeout_ms, author } = pending.ok_or(Refusal::Void)?;
-        rollout.reverted_versions.insert(version);
-        if rollout.reverted_versions.len() > REVERTED_VERSION_LIMIT {
+        let PendingRevert { previous, timeout_ms, author, progress, previous_answers } =
+            pending.ok_or(Refusal::Void)?;
+        // A write that restarted the timer was answered with its own revision.
+        rollout.reverted_versions.extend([version].into_iter().chain(progress.map(|progress| progress.start)));
+        while rollout.reverted_versions.len() > REVERTED_VERSION_LIMIT {
             rollout.reverted_versions.remove_min();
         }
         self.replace_fleet_list(previous);
+        if self.feature_level >= LEVEL_5 {
+            self.tables.set_fleet_answers(previous_answers.0.unwrap_or_default());
+        }
         if let Some((author, timeout_ms)) = author.zip(timeout_ms) {
             let body = format!(r#"{{"revision":{version}}}"#);
             let (method, path) = ("REVERT".to_owned(), "/v1/fleet-policies".to_owned());

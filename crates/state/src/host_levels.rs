@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochwall_encoding::Extension;
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::{FeatureLevel, LEVEL_3};
+use epochwall_protocol::feature_level::{FeatureLevel, LEVEL_3, LEVEL_5};
 use epochwall_protocol::messages::DescriptionField;
 use epochwall_protocol::{HostIndex, SessionId};
 
@@ -31,6 +31,10 @@ impl Tables {
         }
         if self.feature_level < level {
             return Err(Refusal::StoreNotUpgraded { required: level, actual: self.feature_level });
+        }
+        // The hosts' levels are the backup's, and no host has a session. `check_agent_level` judges each after the release.
+        if self.are_sessions_held() && self.feature_level >= LEVEL_5 {
+            return Ok(());
         }
         match self.hosts.iter().find(|host| !host.is_removed && host.get_feature_level() < level) {
             Some(host) => Err(Refusal::HostNotUpgraded {

@@ -80,7 +80,7 @@ pub use self::answers::VmAnswers;
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::batches::{BatchItem, ItemResults};
 pub use self::content::{Collection, Table};
-pub use self::fleet_policies::{FleetRollout, FleetWrite, PendingRevert};
+pub use self::fleet_policies::{FleetRollout, FleetWrite, PendingRevert, RevertProgress};
 pub use self::host_set::HostSet;
 pub use self::key_digests::compute_key_digest;
 pub use self::nic_edits::{NicAnswers, NicEdit};
@@ -459,16 +459,21 @@ impl State {
             Command::PatchAddressSet { id, patch } => self.patch_address_set(id, &patch, author),
             Command::DeleteAddressSet { id } => self.delete_address_set(id, author),
             Command::SetFleetPolicies { policies } => {
-                self.write_fleet_policies(FleetWrite { policies, ..FleetWrite::default() }, author)
+                self.write_fleet_policies(FleetWrite { policies, ..FleetWrite::default() }, false, author)
             }
-            Command::WriteFleetPolicies(write) => self.write_fleet_policies(*write, author),
+            Command::WriteFleetPolicies(write) => {
+                self.write_fleet_policies(*write, request.expected_version.is_some(), author)
+            }
             Command::ConfirmFleetPolicies { version } => self.confirm_fleet_policies(version),
             Command::RevertFleetPolicies { version } => self.revert_fleet_policies(version),
             Command::PutVm { id, spec } => self.put_vm(id, spec),
             Command::SetVmPolicies { id, tenant, policies } => self.set_vm_policies(id, tenant, policies),
             Command::DeleteVm { id } => self.delete_vm(id),
             Command::PlaceVm { id, host, expected_epoch } => self.place_vm_unless_migrating(id, &host, expected_epoch),
-            Command::UnplaceVm { id, expected_epoch } => self.unplace_vm(id, expected_epoch),
+            Command::UnplaceVm { id, expected_epoch } => {
+                self.record_missing_placement(&id);
+                self.unplace_vm(id, expected_epoch)
+            }
             Command::ReconcileVm { id, write } => self.reconcile_vm(id, write),
             Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
             Command::PrepareMigrationAtEpoch { id, target, expected_epoch } => {
@@ -498,6 +503,7 @@ impl State {
             Command::RecordHostLevels(levels) => return self.record_host_levels(&levels),
             Command::RecordHostDescriptions(descriptions) => return self.record_host_descriptions(descriptions),
             Command::Zone { zone, command } => return self.apply_zone_command(zone, command),
+            Command::RecordRevertProgress(progress) => return self.record_revert_progress(progress),
             Command::RaiseFeatureLevel => return self.accept(),
             Command::Refuse(code) => return Err(Refusal::Recorded(code)),
             Command::BeginMembershipChange => {

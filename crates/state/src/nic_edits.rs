@@ -163,6 +163,10 @@ impl State {
         self.update_nic_answers(vm, nic, |answers, revision| answers.fields[NIC_FIELD_COUNT - 1] = revision);
     }
 
+    pub(super) fn record_nic_network_answer(&mut self, vm: &Id, nic: &Id) {
+        self.update_nic_answers(vm, nic, |answers, revision| answers.fields[NIC_FIELD_COUNT - 2] = revision);
+    }
+
     fn update_nic_answers(&mut self, vm: &Id, nic: &Id, update: impl FnOnce(&mut NicAnswers, Revision)) {
         let mut answers = self.get_nic_answers(vm, nic);
         update(&mut answers, self.revision);

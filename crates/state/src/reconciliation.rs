@@ -3,23 +3,26 @@
 //! A difference has no obstacle only if a host shows a write that the backup lacks, and nothing can have replaced that
 //! write. Any other difference is listed with an obstacle, unless a request has decided it since the restore.
 
+mod nics;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use epochwall_policy::{Id, NicIdentity};
+use epochwall_policy::Id;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::messages::{HistoryInventory, InventoryVm, VmSpec};
 use epochwall_protocol::{HistoryId, HostIndex, Revision};
 use smallvec::SmallVec;
 
+use self::nics::NicMerge;
 use crate::vm_edits::copy_fields;
-use crate::{NicAnswers, Restore, RestoreSource, Tables, Vm, VmAnswers};
+use crate::{Restore, RestoreSource, Tables, Vm, VmAnswers, VmEdit};
 
 /// How a VM differed from the backup when the old history ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Difference {
     pub vm: Id,
     pub kind: DifferenceKind,
-    /// The host that claims the VM.
+    /// The host that claims the VM. `None` for a deleted VM, and for a created one that a request has unplaced since.
     pub host: Option<HostIndex>,
     /// Set unless the VM keeps its specification.
     pub spec: Option<VmSpec>,
@@ -50,7 +53,10 @@ pub enum Obstacle {
     CordonedHost,
     #[error("no host reports it, but it may have been moving; use `vm place` if it exists, and otherwise `vm delete`")]
     Unclaimed,
-    #[error("other fields were written after the restore; set these with `vm update`, or PUT the whole VM")]
+    #[error(
+        "other fields were written after the restore; set these with `vm update`, or PUT the whole VM, with `network` and \
+         `policies` on each NIC"
+    )]
     ChangedSinceRestore,
     #[error("the store was restored more than once, so this may be outdated; confirm it in a plan, or write the VM")]
     RepeatedRestore,
@@ -117,6 +123,10 @@ impl<'a> Comparison<'a> {
                 }
                 if difference.host.is_some_and(|host| expired_hosts.contains(&host)) {
                     difference.obstacle.get_or_insert(Obstacle::OutdatedHost);
+                }
+                let is_unplaced = || self.tables.get_request_answers(&difference.vm).placement > self.find_end(history);
+                if difference.kind == DifferenceKind::Created && is_unplaced() {
+                    difference.host = None;
                 }
                 // A later history may lack a VM, or part of its record, only because its own backup did.
                 let earlier: Option<Difference> = differences.remove(&difference.vm);
@@ -187,7 +197,8 @@ impl<'a> Comparison<'a> {
             report.may_be_lost(version) && version > report.shared_revision.min(self.tables.fleet.version)
         };
         self.group_reports().into_iter().any(|(history, reports)| {
-            self.tables.answers.fleet <= Some(self.find_end(history)) && reports.iter().any(is_lost)
+            let end = self.find_end(history);
+            reports.iter().any(|report| is_lost(report) && !self.tables.is_fleet_list_answered(report.inventory, end))
         })
     }
 
@@ -374,16 +385,20 @@ impl<'a> Comparison<'a> {
         let (report, claim) =
             lost_claims.max_by_key(|(_, claim)| (claim.spec_version, claim.is_running, claim.epoch))?;
         let answered_fields = self.tables.list_answered_fields(answers, vm, end);
-        let lost_spec = claim.spec.as_deref()?;
+        let mut lost_spec = claim.spec.as_deref()?.clone();
+        // A request that gave the VM another tenant has ended the former one's lists.
+        let [is_tenant_answered, ..] = answered_fields;
+        let reassignment = VmEdit { tenant: is_tenant_answered.then(|| vm.spec.tenant.clone()), ..VmEdit::default() };
+        if let Some(remove_inherited_lists) = reassignment.plan_inherited_list_removal(&lost_spec) {
+            remove_inherited_lists(&mut lost_spec);
+        }
         let mut spec = copy_fields(lost_spec.clone(), &vm.spec, answered_fields);
         // Reconciliation never changes the mode.
         spec.identity.observation = vm.spec.identity.observation;
-        if let Some((first_edit, unedited_nics)) = &answers.unedited_nics
-            && (answers.replacement..*first_edit).contains(&end)
-        {
-            let (current, lost) = (&vm.spec.identity.additional_nics, &lost_spec.identity.additional_nics);
-            spec.identity.additional_nics =
-                merge_nics(unedited_nics, current, lost, end, |nic| self.tables.get_nic_answers(id, nic));
+        if answers.has_nic_answer(end) {
+            let get_nic_answers = |nic: &Id| self.tables.get_nic_answers(id, nic);
+            let merge = NicMerge { current: &vm.spec, lost: &lost_spec, answers, get_nic_answers, end };
+            spec.identity.additional_nics = merge.merge_nics(&spec.policies);
         }
         // A lost tenant or address may not suit the fields that were written without knowledge of it.
         let obstacle = answered_fields.contains(&true).then_some(Obstacle::ChangedSinceRestore);
@@ -431,53 +446,6 @@ impl Difference {
             _ => Self { spec: later.spec.clone().or(self.spec), ..later.clone() },
         }
     }
-}
-
-/// Returns `current`, with the value of `lost` for each NIC and each field of a NIC that is still as in `unedited`,
-/// and that no request has named since revision `end`.
-fn merge_nics(
-    unedited: &[(Id, NicIdentity)],
-    current: &[(Id, NicIdentity)],
-    lost: &[(Id, NicIdentity)],
-    end: Revision,
-    get_answers: impl Fn(&Id) -> NicAnswers,
-) -> Vec<(Id, NicIdentity)> {
-    let find_nic =
-        |nics: &[(Id, NicIdentity)], id: &Id| nics.iter().find(|(other, _)| other == id).map(|(_, nic)| nic.clone());
-    let merge_nic = |(id, _): &(Id, NicIdentity)| {
-        let answers = get_answers(id);
-        let [unedited, current, lost] = [unedited, current, lost].map(|nics| find_nic(nics, id));
-        // An edit that added the NIC has decided only the fields that it gave.
-        let is_edited = answers.edit > end && current.is_some();
-        let nic = match [unedited.or(is_edited.then(NicIdentity::default)), current, lost] {
-            [_, current, _] if answers.removal > end => current?,
-            [_, Some(current), None] if is_edited => current,
-            [Some(unedited), Some(current), Some(lost)] => {
-                macro_rules! merge_fields {
-                    ($($field:ident),+) => {{
-                        let [$($field),+] = answers.fields.map(|last| last > end);
-                        NicIdentity {
-                            $($field: if $field || current.$field != unedited.$field { current.$field } else { lost.$field }),+
-                        }
-                    }};
-                }
-                merge_fields!(
-                    mac,
-                    addresses,
-                    source_check,
-                    additional_macs,
-                    dhcp_servers,
-                    serves_dhcp,
-                    advertises_routers,
-                    network,
-                    policies
-                )
-            }
-            [unedited, current, lost] => (if current == unedited { lost } else { current })?,
-        };
-        Some((id.clone(), nic))
-    };
-    current.iter().chain(lost.iter().filter(|(id, _)| find_nic(current, id).is_none())).filter_map(merge_nic).collect()
 }
 
 /// Lists the hosts of `reports` whose lease is known to have ended before their history did.

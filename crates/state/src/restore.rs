@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_policy::Id;
-use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_3};
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, LEVEL_3, LEVEL_5};
 use epochwall_protocol::lineage::{Continuity, Lineage, Position};
 use epochwall_protocol::messages::{SOURCE_LIMIT, VmSpec};
 use epochwall_protocol::{Epoch, HistoryId, Revision};
@@ -12,11 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use super::vm_edits::SPEC_FIELD_COUNT;
 use super::{State, Tables, Vm, VmAnswers, VmEdit};
+use crate::answers::Subject;
 use crate::command::{LostWrite, Outcome, Refusal};
 use crate::vm_edits::copy_fields;
 
 /// After this many deletions of VMs, the restore is forgotten and can no longer be reconciled.
 const DELETED_VM_LIMIT: usize = 100_000;
+/// The same beyond this many answers about VMs that do not exist, which include the deletions of every recorded restore.
+const MISSING_VM_LIMIT: usize = (SOURCE_LIMIT + 1) * DELETED_VM_LIMIT;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Restore {
@@ -67,6 +70,8 @@ impl Tables {
         self.feature_level = FEATURE_LEVEL;
         self.begin_restore_review();
         self.fleet_rollout.suspend_revert();
+        // A lost entry may have stored the default, which is the id of this history.
+        self.fleet_rollout.salt = Some(self.get_scope_salt());
         self.inherited_skipped_revisions.append(std::mem::take(&mut self.skipped_revisions));
         (self.skip_start, self.strides) = Default::default();
         self.restore = Some(Restore { backup_revision: self.revision, deleted_vms: OrdSet::new() });
@@ -161,17 +166,30 @@ impl State {
         if !self.restore_sources.is_empty() {
             self.tables.answers.nics.remove(vm);
             self.tables.answers.reconciled_vms.remove(vm);
-            self.tables.answers.vms.insert(vm.clone(), VmAnswers { deletion: self.revision, ..VmAnswers::default() });
+            self.tables.answers.vms.insert(vm.clone(), VmAnswers::from_deletion(self.revision));
         } else if self.feature_level < LEVEL_3 && self.get_vm(vm.as_str()).is_none() {
             return;
         }
-        let forgotten = self.tables.restore.take_if(|restore| {
-            restore.deleted_vms.insert(vm.clone());
-            restore.deleted_vms.len() > DELETED_VM_LIMIT
-        });
-        if forgotten.is_some() {
-            self.tables.restore_sources.clear();
-            self.effects.garbage.push(Arc::new(std::mem::take(&mut self.tables.answers)));
+        let Some(restore) = &mut self.tables.restore else { return };
+        restore.deleted_vms.insert(vm.clone());
+        if restore.deleted_vms.len() > DELETED_VM_LIMIT {
+            self.forget_restore();
         }
+    }
+
+    /// For an unplacing of a VM that does not exist. "Not found" also tells the caller that no host forwards for it.
+    pub(super) fn record_missing_placement(&mut self, vm: &Id) {
+        if self.feature_level >= LEVEL_5 && self.get_vm(vm.as_str()).is_none() {
+            self.record_answers([Subject::Placement(vm.clone())]);
+            if self.answers.vms.len() > self.vms.len() + MISSING_VM_LIMIT {
+                self.forget_restore();
+            }
+        }
+    }
+
+    fn forget_restore(&mut self) {
+        self.tables.restore = None;
+        self.tables.restore_sources.clear();
+        self.effects.garbage.push(Arc::new(std::mem::take(&mut self.tables.answers)));
     }
 }

@@ -11,7 +11,7 @@ use crate::command::{Outcome, Refusal};
 /// Unlike [`Tables::restore`], it is kept however many VMs are deleted.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RestoreReview {
-    /// The last revision of the source, until an operator accepts the loss of the later changes.
+    /// The last revision of the earliest source whose loss of the later changes no operator has accepted.
     unaccepted_revision: Option<Revision>,
     are_sessions_held: bool,
     /// The revision that released the held sessions, or 0.
@@ -21,7 +21,8 @@ pub struct RestoreReview {
 impl Tables {
     /// Call this before the tables get their new history. The lost entries may have revoked any token.
     pub(super) fn begin_restore_review(&mut self) {
-        self.restore_review = Some(RestoreReview { unaccepted_revision: Some(self.revision), ..Default::default() });
+        let unaccepted_revision = Some(self.find_unaccepted_restore().unwrap_or(self.revision));
+        self.restore_review = Some(RestoreReview { unaccepted_revision, ..Default::default() });
         self.suspended_tokens.extend(std::mem::take(&mut self.tokens));
     }
 

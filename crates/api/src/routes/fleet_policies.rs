@@ -48,7 +48,25 @@ pub async fn put_fleet_policies(Extension(call): CallExtension) -> Result<Respon
     let response = call.await_completion(outcome, Completion::Acknowledged).await;
     // A repeat has the stored outcome of its first attempt, and a wait can outlast the timer.
     check_not_reverted(&call, outcome.revision).await?;
+    if revert_after_ms.is_some() {
+        check_revert_running(&call, outcome.revision)?;
+    }
     response
+}
+
+/// A recovery may have suspended the revert since the write at `revision`, and below feature level 5 no write resumes it.
+fn check_revert_running(call: &Call, revision: Revision) -> Result<()> {
+    let is_suspended = |state: &Tables| {
+        let pending = state.fleet_rollout.pending_revert.as_ref();
+        state.fleet.version <= revision && pending.is_some_and(|pending| pending.timeout_ms.is_none())
+    };
+    if !call.read_local_state(|state| Ok(is_suspended(state)))? {
+        return Ok(());
+    }
+    let detail = "the list is in force, but a restore or a recovery has suspended its revert; confirm it, or set the \
+                  previous list";
+    let change = Change::new(revision.0, ChangeState::Committed);
+    Err(ApiError::new(StatusCode::CONFLICT, "conflict", detail).with_change(change))
 }
 
 /// Refuses to report the write at `revision` as enforced if it is a list of fleet policies that has been reverted.

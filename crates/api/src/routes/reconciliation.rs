@@ -150,7 +150,8 @@ pub fn require_restore(tables: &Tables) -> Result<&Restore> {
 
 /// Unlike [`require_restore`], this succeeds for as long as the lost changes await their acceptance.
 fn require_source_revision(tables: &Tables) -> Result<Revision> {
-    tables.find_unaccepted_restore().map_or_else(|| Ok(require_restore(tables)?.backup_revision), Ok)
+    let revision = tables.restore.as_ref().map(|restore| restore.backup_revision);
+    Ok(revision.or(tables.find_unaccepted_restore()).ok_or(Refusal::NotRestored)?)
 }
 
 /// Refuses a request that was made for another restore.
@@ -240,6 +241,10 @@ fn describe_difference(tables: &Tables, Difference { vm, kind, host, spec, obsta
         names.retain(|(name, _)| old[*name] != new[*name] || restored.is_none() && *name == "tenant");
         Vec::from_iter(names.into_iter().map(|(name, _)| name.clone()).collect::<BTreeSet<_>>())
     };
+    // A client that could not decode one VM's specification would lose the whole plan.
+    let spec_error = spec.as_ref().and_then(|spec| serde_json::from_value::<VmSpec>(encode_spec(spec)).err());
+    let describe_error =
+        |error| format!("its specification would be invalid ({error}); PUT the whole VM, or delete it");
     VmDifference {
         kind: match kind {
             reconciliation::DifferenceKind::Created => DifferenceKind::Created,
@@ -250,8 +255,8 @@ fn describe_difference(tables: &Tables, Difference { vm, kind, host, spec, obsta
         host: host.map(get_host_id),
         restored_host: restored.and_then(|vm| vm.get_placement()).map(|grant| get_host_id(grant.host)),
         changed_fields: spec.as_ref().map(list_changed_fields).unwrap_or_default(),
-        spec: spec.as_ref().map(describe_spec),
-        blocked_reason: obstacle.map(|obstacle| obstacle.to_string()),
+        spec: spec.as_ref().filter(|_| spec_error.is_none()).map(describe_spec),
+        blocked_reason: spec_error.map(describe_error).or(obstacle.map(|obstacle| obstacle.to_string())),
         vm,
     }
 }
@@ -277,5 +282,32 @@ fn describe_spec(spec: &epochwall_protocol::messages::VmSpec) -> VmSpec {
         serves_dhcp: Some(nic.serves_dhcp),
         advertises_routers: Some(nic.advertises_routers),
         additional_nics: Some(identity.additional_nics.into_iter().map(Nic::from).collect()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwall_policy::{MAX_ADDITIONAL_NICS_PER_VM, VmIdentity};
+
+    use super::*;
+
+    #[test]
+    fn invalid_specification_blocks_its_difference_and_leaves_the_plan_decodable() {
+        let tables = Tables::new(1, std::time::Duration::from_secs(5));
+        for (nic_count, is_valid) in [(MAX_ADDITIONAL_NICS_PER_VM, true), (MAX_ADDITIONAL_NICS_PER_VM + 1, false)] {
+            let nics = (0..nic_count).map(|index| (format!("nic-{index}").parse().unwrap(), Default::default()));
+            let spec = epochwall_protocol::messages::VmSpec {
+                tenant: "acme".parse().unwrap(),
+                operator_policies: Vec::new(),
+                policies: Vec::new(),
+                identity: VmIdentity { additional_nics: nics.collect(), ..VmIdentity::default() },
+            };
+            let kind = reconciliation::DifferenceKind::Changed;
+            let difference =
+                Difference { vm: "vm".parse().unwrap(), kind, host: None, spec: Some(spec), obstacle: None };
+            let text = serde_json::to_string(&describe_difference(&tables, difference)).unwrap();
+            let decoded: VmDifference = serde_json::from_str(&text).unwrap();
+            assert_eq!([decoded.spec.is_some(), decoded.blocked_reason.is_none()], [is_valid; 2]);
+        }
     }
 }

@@ -99,10 +99,14 @@ impl WriteArgs {
             ensure!(edited_ids.insert(policy.clone()), "--scope names policy {policy} more than once");
         }
         if !edits.is_empty() {
+            list.scopes = Some(edits.into_iter().filter_map(|(policy, scope)| Some((policy, scope?))).collect());
+        }
+        // The condition also tells reconciliation that the unchanged scopes are copies.
+        if let Some(new_scopes) = list.scopes.as_mut().filter(|_| edited_ids.len() < list.policies.len()) {
             let FleetPolicies { mut scopes, version, .. } = client.get_fleet_policies().await?;
             scopes.retain(|policy, _| list.policies.contains(policy) && !edited_ids.contains(policy));
-            scopes.extend(edits.into_iter().filter_map(|(policy, scope)| Some((policy, scope?))));
-            (list.scopes, if_match) = (Some(scopes), Some(version));
+            new_scopes.extend(scopes);
+            if_match = Some(version);
         }
         if self.dry_run {
             return context.print(&client.preview_fleet_policies(&list).await?, format_preview);

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use epochwall_client::types::{
-    Cluster, DifferenceKind, Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult,
-    VmDifference,
+    Cluster, DifferenceKind, Problem, Reconciliation, ReconciliationFailure, ReconciliationPlan, ReconciliationQuery,
+    ReconciliationResult, VmDifference,
 };
 
 use super::Context;
@@ -63,13 +63,7 @@ impl ReconcileArgs {
         }
         let (differences, blocked): (Vec<_>, Vec<_>) =
             plan.differences.into_iter().partition(|difference| difference.blocked_reason.is_none());
-        let mut total = ReconciliationResult::default();
-        for differences in differences.chunks(DIFFERENCES_PER_REQUEST) {
-            let request = Reconciliation { history_id, differences: differences.to_vec(), are_hosts_checked: false };
-            let result = context.client.apply_reconciliation(&request).await?;
-            total.enforced_count += result.enforced_count;
-            total.failures.extend(result.failures);
-        }
+        let total = apply_differences(context, history_id, &differences).await?;
         if self.accept_lost_changes.is_some() {
             context.client.accept_lost_changes(history_id).await?;
         }
@@ -86,6 +80,9 @@ impl ReconcileArgs {
                  after `epochwall cluster release-sessions`"
                     .to_owned(),
             );
+        }
+        if cluster.host_count > plan.hosts.len() && !plan.hosts.is_empty() {
+            remainders.push("hosts have joined since the plan was made, so make a new one".to_owned());
         }
         match cluster.unaccepted_loss_after_revision {
             Some(revision) => remainders.push(format!(
@@ -112,6 +109,37 @@ impl ReconcileArgs {
     }
 }
 
+/// Halves each request that is refused as a whole for its content, so that only the VMs which cause that fail.
+async fn apply_differences(
+    context: &Context,
+    history_id: u64,
+    differences: &[VmDifference],
+) -> Result<ReconciliationResult> {
+    let mut total = ReconciliationResult::default();
+    let mut chunks = Vec::from_iter(differences.chunks(DIFFERENCES_PER_REQUEST).rev());
+    while let Some(chunk) = chunks.pop() {
+        let request = Reconciliation { history_id, differences: chunk.to_vec(), are_hosts_checked: false };
+        let error = match context.client.apply_reconciliation(&request).await {
+            Ok(result) => {
+                total.enforced_count += result.enforced_count;
+                total.failures.extend(result.failures);
+                continue;
+            }
+            Err(error) => error,
+        };
+        let is_about_content =
+            |problem: &&Problem| [400, 413, 422].contains(&problem.status) || problem.get_code() == "upgrade-required";
+        match (error.get_problem().filter(is_about_content), chunk) {
+            (None, _) => return Err(error.into()),
+            (Some(problem), [VmDifference { vm, .. }]) => {
+                total.failures.push(ReconciliationFailure { vm: vm.clone(), detail: problem.detail.clone() });
+            }
+            (Some(_), _) => chunks.extend(chunk.chunks(chunk.len().div_ceil(2)).rev()),
+        }
+    }
+    Ok(total)
+}
+
 /// Without this request, the next restore's reconciliation names the hosts of this one too.
 async fn finish_reconciliation(context: &Context, history_id: u64, has_unreported_hosts: bool) -> Result<()> {
     let request = Reconciliation { history_id, differences: Vec::new(), are_hosts_checked: true };
@@ -126,7 +154,11 @@ fn list_remainders(plan: &ReconciliationPlan, ignores_unreported_hosts: bool) ->
     let has_outdated_rules = !plan.outdated_policies.is_empty() || !plan.outdated_address_sets.is_empty();
     let remainders = [
         (has_outdated_rules, "some policies or address sets have lost changes, and must be replaced as a whole"),
-        (plan.are_fleet_policies_outdated, "the list of fleet policies has lost a change, and must be set again"),
+        (
+            plan.are_fleet_policies_outdated,
+            "the list of fleet policies has lost a change, and must be set again, with a --scope for each policy and no \
+             pending revert",
+        ),
         (
             !plan.unreported_hosts.is_empty() && !ignores_unreported_hosts,
             "some hosts did not report, so check their VMs and pass --ignore-unreported-hosts",

@@ -236,7 +236,11 @@ impl VmCommand {
             Self::Unplace { vm, expected_epoch, wait } => {
                 let epoch = match expected_epoch {
                     Some(epoch) => epoch,
-                    None => client.get_vm(&vm).await?.latest_epoch,
+                    // After a restore, only a refused write tells reconciliation not to place a lost VM.
+                    None => match client.get_vm(&vm).await {
+                        Err(error) if error.get_status() == Some(404) => 0,
+                        result => result?.latest_epoch,
+                    },
                 };
                 let change = wait.submit(context, None, async |options| client.unplace_vm(&vm, epoch, options).await);
                 context.print(&change.await?, |change| {

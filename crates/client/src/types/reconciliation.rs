@@ -27,7 +27,7 @@ pub struct ReconciliationPlan {
     /// The policies that had later rules than the backup's, and have not been replaced since. Hosts know only attached ones.
     pub outdated_policies: Vec<Id>,
     pub outdated_address_sets: Vec<Id>,
-    /// The list of fleet policies changed after the backup, and has not been written since.
+    /// The list of fleet policies changed after the backup, and no confirmed writes have since given it and its scopes.
     pub are_fleet_policies_outdated: bool,
     pub unreported_hosts: Vec<UnreportedHost>,
     /// Every host, in id order. Changes after a host's revision may have been acknowledged without it.
@@ -77,7 +77,7 @@ pub struct UnreportedHost {
 pub struct VmDifference {
     pub vm: Id,
     pub kind: DifferenceKind,
-    /// The host that claims the VM. Null for a deleted one.
+    /// The host that claims the VM. Null for a deleted one, and for a created one that is to stay unplaced.
     pub host: Option<Id>,
     /// The VM's host in the store. It only informs.
     pub restored_host: Option<Id>,

@@ -1,9 +1,10 @@
 //! The scopes of fleet policies, and the revert of an unconfirmed list.
 
+use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::messages::Scope;
 use epochwall_protocol::{Revision, Term};
 use epochwall_state::command::{Author, Command, Refusal, Request};
-use epochwall_state::{Detachment, FleetWrite, State, Tables};
+use epochwall_state::{Detachment, FleetWrite, RevertProgress, State, Tables};
 
 use crate::fixture::*;
 
@@ -137,4 +138,53 @@ fn restore_and_recovery_suspend_the_revert() {
         assert_eq!(state.apply(term, Some(Command::RevertFleetPolicies { version }.into())).0, Err(Refusal::Void));
         assert_eq!(state.fleet_rollout.pending_revert.as_ref().map(|pending| pending.timeout_ms), Some(None));
     }
+}
+
+#[test]
+fn restore_keeps_the_salt_of_a_first_scope_that_it_has_lost() {
+    let mut source = Fixture::new();
+    let mut restored = Fixture { state: source.state.clone().start_history(1 << 40).into(), ..Fixture::new() };
+    restored.accept(Command::RestartHistory { history: 1 << 41 });
+    for fixture in [&mut source, &mut restored] {
+        fixture.accept(write_list(&["acme.db"], Some(Scope::Fraction { basis_points: 2_500 }), None));
+    }
+    assert_eq!(restored.state.fleet.scopes, source.state.fleet.scopes);
+}
+
+#[test]
+fn repeated_write_with_a_timeout_restarts_a_suspended_revert_from_level_5() {
+    let (fixture, version) = create_pending_revert();
+    let next_era = Term(epochwall_protocol::lineage::TERMS_PER_ERA + 1);
+    let repeat_write = |state: &mut State, term| state.apply(term, Some(write_list(&[], None, Some(500)).into())).0;
+    let mut old_tables = Tables::clone(&fixture.state);
+    old_tables.feature_level = LEVEL_4;
+    let mut old_state = State::from(old_tables);
+    repeat_write(&mut old_state, next_era).unwrap();
+    assert_eq!(old_state.find_running_revert(), None);
+
+    for (mut state, term) in [(fixture.state.clone().start_history(1 << 40).into(), TERM), (fixture.state, next_era)] {
+        let start = repeat_write(&mut state, term).unwrap().revision;
+        state = Tables::read_snapshot(&mut &encode_snapshot(&state)[..]).unwrap().into();
+        let expected = (std::time::Duration::from_millis(500), RevertProgress { start, elapsed_ms: 0 });
+        assert_eq!(state.find_running_revert(), Some(expected));
+        state.apply(term, Some(Command::RevertFleetPolicies { version }.into())).0.unwrap();
+        assert_eq!(state.fleet.policies, [parse_id("acme.db")]);
+        assert!(state.fleet_rollout.is_reverted(start));
+    }
+}
+
+#[test]
+fn repeated_write_with_a_shorter_timeout_is_refused() {
+    let (mut fixture, _) = create_pending_revert();
+    assert!(matches!(fixture.refuse(write_list(&[], None, Some(999))), Refusal::InvalidFleetPolicies(_)));
+}
+
+#[test]
+fn elapsed_time_of_one_revert_does_not_count_for_the_next() {
+    let (mut fixture, start) = create_pending_revert();
+    let record_progress = |elapsed_ms| Command::RecordRevertProgress(RevertProgress { start, elapsed_ms });
+    fixture.accept(record_progress(500));
+    assert_eq!(fixture.refuse(record_progress(400)), Refusal::Void);
+    fixture.accept(write_list(&["acme.web"], None, Some(1_000)));
+    assert_eq!(fixture.refuse(record_progress(600)), Refusal::Void);
 }

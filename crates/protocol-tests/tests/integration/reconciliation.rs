@@ -2,6 +2,7 @@
 
 mod doubtful_differences;
 mod nic_policies;
+mod random_writes;
 mod restore_review;
 
 use epochwall_protocol::lineage::Position;

@@ -143,6 +143,8 @@ pub struct HistoryInventory {
     pub versions: Vec<(DependencyId, Revision)>,
     pub fleet_version: Revision,
     pub lease_ages: Option<LeaseAges>,
+    /// Those of the list of `fleet_version` that had a scope. `None` if an agent before release 0.5 recorded the inventory.
+    pub scoped_fleet_policies: Extension<Vec<Id>, { tags::SCOPED_FLEET_POLICIES }>,
 }
 
 /// Fills a field of release 0.3's encoding that is always true.

@@ -22,7 +22,7 @@ pub(super) struct Fleet {
     pub version: Revision,
     list: List,
     salt: Option<u64>,
-    /// The list that may return, and the earliest time at which it may.
+    /// The list that may return, and the earliest time at which it may. That is `Time::MAX` after a restore.
     revert: Option<(List, Time)>,
 }
 
@@ -37,8 +37,9 @@ impl Fleet {
         FleetPolicies { policies, scopes, ..FleetPolicies::default() }.list_vm_policies(vm, tenant).cloned().collect()
     }
 
-    pub fn suspend_revert(&mut self) {
-        self.revert = None;
+    pub fn record_restore(&mut self, source_history: HistoryId) {
+        self.salt.get_or_insert(source_history);
+        self.revert.iter_mut().for_each(|(_, earliest)| *earliest = Time::MAX);
     }
 
     /// Fails if `command` should have been refused.
@@ -78,13 +79,14 @@ impl Fleet {
         let mut scopes = scopes.unwrap_or_else(|| self.list.scopes.clone());
         scopes.retain(|policy, _| policies.contains(policy));
         let previous = std::mem::replace(&mut self.list, List { policies, scopes });
+        // A store node's clock may run 1% fast.
+        let earliest = revert_after_ms.map(|timeout_ms| now + Duration::from_millis(timeout_ms) * 99 / 100);
         if previous != self.list {
             self.version = revision;
-            // A store node's clock may run 1% fast.
-            self.revert =
-                revert_after_ms.map(|timeout_ms| (previous, now + Duration::from_millis(timeout_ms) * 99 / 100));
-        } else if revert_after_ms.is_none() {
-            self.revert = None;
+            self.revert = earliest.map(|earliest| (previous, earliest));
+        } else {
+            // A repeat with a timeout restarts a suspended timer.
+            self.revert = self.revert.take().zip(earliest).map(|((list, first), earliest)| (list, first.min(earliest)));
         }
     }
 }

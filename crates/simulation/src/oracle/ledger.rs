@@ -333,9 +333,9 @@ impl Ledger {
 
     /// Only the renumbered epochs are read from `tables`.
     pub(super) fn start_history(&mut self, tables: &Tables) {
+        self.fleet.record_restore(self.history);
         self.history = tables.history;
         self.sessions.clear();
-        self.fleet.suspend_revert();
         for (id, restored) in &tables.vms {
             let vm = self.get_vm(id);
             vm.spec_version = tables.revision;

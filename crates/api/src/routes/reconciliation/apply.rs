@@ -79,7 +79,7 @@ fn check_difference(VmDifference { vm, kind, host, spec, blocked_reason, .. }: &
         _ if blocked_reason.is_some() => {
             "has a blocked_reason; omit the difference, or resolve that and set it to null"
         }
-        DifferenceKind::Created | DifferenceKind::Moved if host.is_none() => "needs a host",
+        DifferenceKind::Moved if host.is_none() => "needs a host",
         DifferenceKind::Created | DifferenceKind::Changed if spec.is_none() => "needs a spec",
         DifferenceKind::Deleted if spec.is_some() || host.is_some() => "is deleted, so it takes no host or spec",
         _ if spec.as_ref().is_some_and(|spec| spec.mode.is_some()) => "has a mode, which reconciliation never sets",
@@ -114,7 +114,7 @@ impl Reconciler<'_> {
             let edit = Box::new(add_defaults(convert_stored_patch(complete_spec(spec.clone()).into())?));
             let write = if *kind == DifferenceKind::Created { LostWrite::Create(edit) } else { LostWrite::Edit(edit) };
             let outcome = self.commit_step(0, id, write, &serde_json::json!({"spec": spec})).await?;
-            if *kind == DifferenceKind::Changed {
+            if *kind == DifferenceKind::Changed || host.is_none() {
                 return Ok(outcome);
             }
         }

@@ -286,3 +286,23 @@ fn agent_that_has_had_no_session_since_a_restore_keeps_its_views_through_the_nex
     wait_until("the gate is open", || cluster.is_forwarded("host-0", "web", 80));
     assert_eq!(list_differences(&operator, ""), ["web changed host-0 [serves_dhcp]"]);
 }
+
+#[test]
+fn difference_that_is_refused_with_its_request_fails_no_other() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(LEASE_MS));
+    let operator = cluster.get_operator();
+    load_vms(&operator, &[("kept", "host-0")], "acme.web");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    load_vms(&operator, &["created", "invalid", "unplaced"].map(|id| (id, "host-0")), "acme.web");
+    restore_backup(&cluster, 1);
+    operator.run("vm unplace unplaced").expect(3, "unplaced");
+
+    let mut plan = operator.get("/v1/reconciliation");
+    plan["differences"][1]["spec"] = Value::Null;
+    fs::write(cluster.get_directory().join("plan.json"), plan.to_string()).unwrap();
+    let run = operator.run("cluster reconcile --plan plan.json");
+    assert_contains(&run.expect(1, "1 failed").stdout, "invalid: the difference of VM invalid needs a spec");
+    assert!(cluster.is_forwarded("host-0", "created", 80));
+    assert_eq!(operator.get("/v1/vms/unplaced")["host"], Value::Null);
+    assert_eq!(list_differences(&operator, ""), ["invalid created host-0 [policies,tenant]"]);
+}

@@ -36,6 +36,9 @@ impl Fleet {
                 versions: versions.collect(),
                 fleet_version: state.fleet.version,
                 lease_ages: None,
+                scoped_fleet_policies: epochwall_encoding::Extension::new(
+                    state.fleet.list_scopes().map(|(policy, _)| policy.clone()).collect(),
+                ),
             });
         }
         self

@@ -1,8 +1,9 @@
 //! The tokens, the acceptance and the held sessions of a restored state.
 
 use epochwall_protocol::Epoch;
+use epochwall_protocol::feature_level::{LEVEL_3, LEVEL_4};
 use epochwall_protocol::messages::SerialSummary;
-use epochwall_state::command::{Command, Refusal};
+use epochwall_state::command::{Command, Refusal, Request};
 use epochwall_state::{State, Tables, Token, TokenRole};
 
 use super::doubtful_differences::restore_state;
@@ -81,6 +82,36 @@ fn no_session_opens_while_they_are_held() {
     assert_eq!(fixture.refuse(open_session(0, 9, &[])), Refusal::Void);
     fixture.accept(Command::ReleaseSessions);
     fixture.accept(open_session(0, 9, &[]));
+}
+
+#[test]
+fn second_restore_keeps_the_earlier_loss_until_it_is_accepted() {
+    let mut first = restore_state(&Fixture::new().state, HISTORY.0);
+    first.accept(put_policy("acme.web", [5]));
+    assert_eq!(restore_state(&first.state, 2 * HISTORY.0).state.find_unaccepted_restore(), Some(BACKUP));
+    let revision = first.accept(Command::AcceptLostChanges).revision;
+    assert_eq!(restore_state(&first.state, 2 * HISTORY.0).state.find_unaccepted_restore(), Some(revision));
+}
+
+#[test]
+fn held_restore_accepts_a_feature_that_the_hosts_lacked_in_the_backup_and_then_bars_such_agents() {
+    let open_old_session = |secret| {
+        let Command::OpenSession { host, mut request } = open_session(0, secret, &[0]) else { unreachable!() };
+        *request.feature_level = None;
+        Command::OpenSession { host, request }
+    };
+    let mut source = Fixture::with_level(LEVEL_3);
+    source.accept(open_old_session(1));
+    let write = Request { required_level: epochwall_encoding::Extension::new(LEVEL_4), ..put_vm("vm", &[]).into() };
+    let mut fixture = restore_state(&source.state, HISTORY.0);
+    let refusal = Refusal::HostNotUpgraded { host: parse_id(HOSTS[0]), required: LEVEL_4, actual: LEVEL_3 };
+    assert_eq!(fixture.refuse(write.clone()), refusal);
+    let mut tables = Tables::clone(&fixture.state);
+    tables.hold_sessions();
+    fixture.state = tables.into();
+    fixture.accept(write);
+    fixture.accept(Command::ReleaseSessions);
+    assert_eq!(fixture.refuse(open_old_session(2)), refusal);
 }
 
 #[test]

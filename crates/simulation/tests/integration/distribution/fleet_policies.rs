@@ -74,3 +74,32 @@ fn revert_counts_from_the_commit_through_an_election_and_a_dead_host() {
         assert_eq!(count_fleet_policies(scenario), Some(0));
     });
 }
+
+#[test]
+fn revert_counts_from_the_commit_on_a_voter_that_was_late_or_has_restarted() {
+    for is_restarted in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let leader = scenario.get_leader().unwrap();
+            let followers = Vec::from_iter(scenario.list_stores().filter(|&node| node != leader));
+            for &follower in followers.iter().filter(|_| !is_restarted) {
+                scenario.inject_for(Fault::StalledApply(follower), millis(6_000));
+            }
+            scenario.accept(write_scope("tenant", Some(12_000)));
+            let deadline = scenario.get_time() + millis(12_000);
+            // Both followers apply the write 6 s or more after its commit.
+            scenario.wait(millis(6_000));
+            for follower in followers {
+                if is_restarted {
+                    scenario.restart_node(follower, Exit::Crash);
+                }
+                scenario.wait(millis(1_500));
+            }
+            scenario.stop_nodes([leader], Exit::Crash);
+            let remaining = deadline - scenario.get_time();
+            scenario.wait(remaining - millis(200));
+            assert_eq!(count_fleet_policies(scenario), Some(1));
+            scenario.wait(millis(600));
+            assert_eq!(count_fleet_policies(scenario), Some(0));
+        });
+    }
+}
