@@ -4,40 +4,31 @@ use std::sync::Arc;
 
 use epochwall_encoding::Extension;
 use epochwall_policy::Id;
-use epochwall_policy::ipnet::IpNet;
-use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::LEVEL_4;
 use epochwall_protocol::messages::GrantState;
 use epochwall_protocol::{HostIndex, Revision};
 
-use super::indexes::Indexes;
 use super::{Change, Detachment, HostSet, State};
 use crate::command::{Command, Outcome, Refusal};
 
-/// Changes that the log does not record as acknowledged, and without which a host that is no holder may still use a
-/// dependency. Each list is sorted.
-#[derive(Default)]
-pub(super) struct PendingDetachments {
-    /// Any host may, until these are acknowledged.
-    pub revisions: Vec<Revision>,
-    /// Each host may, until it has confirmed its change.
-    pub host_revisions: Vec<(Revision, HostIndex)>,
-}
+mod detachments;
+
+pub(super) use self::detachments::PendingDetachments;
 
 impl State {
     /// Records the holders of the current entry. A later leader could not derive them from later attachments.
     pub(super) fn record_change(&mut self) {
         let mut holders: HostSet = self.effects.vms.iter().map(|&(host, _)| host).collect();
+        let changed = std::mem::take(&mut self.effects.changed);
+        for id in &changed {
+            *holders |= self.get_host_set(id).0;
+            self.await_detachments(id);
+        }
+        self.effects.changed = changed;
         let mut prerequisites = std::mem::take(&mut self.effects.prerequisites);
         let mut host_prerequisites = std::mem::take(&mut self.effects.host_prerequisites);
         prerequisites.iter_mut().for_each(|revision| *revision = self.get_change_revision(*revision));
         prerequisites.retain(|revision| self.unacknowledged.contains_key(revision) || self.is_blocked(*revision));
-        for id in &self.effects.changed {
-            *holders |= self.get_host_set(id).0;
-            let detachments = self.list_detachments(id);
-            prerequisites.extend(detachments.revisions);
-            host_prerequisites.extend(detachments.host_revisions);
-        }
         if self.effects.added_fleet_policies.is_some() {
             *holders |= &**self.get_occupied_hosts();
         }
@@ -87,38 +78,6 @@ impl State {
         }
     }
 
-    pub(super) fn list_detachments(&self, id: &DependencyId) -> PendingDetachments {
-        let get_detachments = |detachment| self.indexes.get_detachments(&detachment);
-        let mut pending = PendingDetachments::default();
-        let mut add_policy = |policy: &Id, is_relevant: &dyn Fn(&Revision) -> bool| {
-            let revisions = get_detachments(Detachment::Policy(policy.clone()));
-            pending.revisions.extend(revisions.iter().copied().filter(is_relevant));
-            let host_revisions = self.indexes.list_host_detachments(policy);
-            pending.host_revisions.extend(host_revisions.filter(|(revision, _)| is_relevant(revision)));
-        };
-        if let DependencyId::Policy(policy) = id {
-            add_policy(policy, &|_| true);
-        } else if let Some(reference) = id.to_reference() {
-            let tenant_changes = match id {
-                DependencyId::Group { tenant, .. } => Some(get_detachments(Detachment::Tenant(tenant.clone()))),
-                _ => None,
-            };
-            // Detaching a policy from another tenant's VM says nothing of a group. Removing it from the fleet's list does.
-            let is_relevant = |revision: &Revision| {
-                let is_listed = |revisions: &[Revision]| revisions.binary_search(revision).is_ok();
-                tenant_changes.is_none_or(is_listed) || is_listed(get_detachments(Detachment::Fleet))
-            };
-            for policy in self.list_referrers(&reference) {
-                add_policy(policy, &is_relevant);
-            }
-            // A policy's edit that removed the reference has that policy's earlier detachments as its own prerequisites.
-            pending.revisions.extend(get_detachments(Detachment::Reference(reference)));
-        }
-        sort_distinct(&mut pending.revisions);
-        sort_distinct(&mut pending.host_revisions);
-        pending
-    }
-
     /// If `command` deletes what is already deleted, returns a change that the log does not record as acknowledged, and
     /// without which a host may still use the subject.
     pub fn find_pending_deletion(&self, command: &Command) -> Option<Revision> {
@@ -135,7 +94,7 @@ impl State {
         if self.get_version(&id) != Revision::ZERO {
             return None;
         }
-        let PendingDetachments { revisions, host_revisions } = self.list_detachments(&id);
+        let PendingDetachments { revisions, host_revisions, .. } = self.list_detachments(&id);
         let list_revisions = || revisions.iter().chain(host_revisions.iter().map(|(revision, _)| revision));
         let last_detachment = *list_revisions().max()?;
         if list_revisions().all(|revision| *revision == last_detachment) {
@@ -156,73 +115,14 @@ impl State {
 
     pub(super) fn acknowledge_changes(&mut self, through: Revision, except: &[Revision]) -> Result<Outcome, Refusal> {
         let revisions = self.unacknowledged.range(..=through).map(|(&revision, _)| revision);
-        for revision in Vec::from_iter(revisions.filter(|revision| except.binary_search(revision).is_err())) {
+        // The newest goes first, so that the index's lists shrink at their ends.
+        for revision in Vec::from_iter(revisions.rev().filter(|revision| except.binary_search(revision).is_err())) {
             let change = self.tables.unacknowledged.remove(&revision).expect("the revision was listed");
             self.indexes.remove_detachments(revision, &change.detachments);
         }
         self.remove_finished_backlogs();
         self.accept()
     }
-}
-
-impl Indexes {
-    /// Returns the revisions in order.
-    pub fn get_detachments(&self, detachment: &Detachment) -> &[Revision] {
-        self.detachments.get(detachment).map_or(&[], Vec::as_slice)
-    }
-
-    /// Lists each unacknowledged change that detached `policy` from a VM, with each host of that VM.
-    fn list_host_detachments(&self, policy: &Id) -> impl Iterator<Item = (Revision, HostIndex)> + use<'_> {
-        let [first, last] = [0, HostIndex::MAX].map(|host| Detachment::HostPolicy(policy.clone(), host));
-        self.detachments.range(first..=last).flat_map(|(detachment, revisions)| {
-            let &Detachment::HostPolicy(_, host) = detachment else { unreachable!("the range has one variant") };
-            revisions.iter().map(move |&revision| (revision, host))
-        })
-    }
-
-    /// Returns the unacknowledged changes that removed a prefix which overlaps `address` from a group.
-    pub fn list_address_removals(&self, address: IpNet) -> Vec<Revision> {
-        let list_from = |start| {
-            self.detachments.range(Detachment::Address(start)..).map_while(|(detachment, revisions)| match detachment {
-                Detachment::Address(prefix) => Some((prefix, revisions)),
-                _ => None,
-            })
-        };
-        let subnets = list_from(address).take_while(|(prefix, _)| address.contains(*prefix));
-        // Nearly every removal is of one address, which is no supernet.
-        let supernets =
-            std::iter::successors(address.supernet().filter(|_| self.removed_subnet_count > 0), IpNet::supernet);
-        let wider = supernets.flat_map(|prefix| self.get_detachments(&Detachment::Address(prefix)));
-        subnets.flat_map(|(_, revisions)| revisions).chain(wider).copied().collect()
-    }
-
-    pub fn add_detachments(&mut self, revision: Revision, detachments: &[Detachment]) {
-        self.removed_subnet_count += count_subnets(detachments);
-        detachments.iter().for_each(|item| self.detachments.entry(item.clone()).or_default().push(revision));
-    }
-
-    /// Like [`Self::add_detachments`], for a `revision` that need not be the newest.
-    pub fn insert_detachment(&mut self, revision: Revision, detachment: &Detachment) {
-        self.add_detachments(revision, std::slice::from_ref(detachment));
-        self.detachments.get_mut(detachment).expect("it was just added").sort();
-    }
-
-    pub fn remove_detachments(&mut self, revision: Revision, detachments: &[Detachment]) {
-        self.removed_subnet_count -= count_subnets(detachments);
-        for detachment in detachments {
-            let revisions = self.detachments.get_mut(detachment).expect("add_detachments indexed every detachment");
-            revisions.retain(|&other| other != revision);
-            if revisions.is_empty() {
-                self.detachments.remove(detachment);
-            }
-        }
-    }
-}
-
-fn count_subnets(detachments: &[Detachment]) -> usize {
-    let is_subnet =
-        |item: &&Detachment| matches!(item, Detachment::Address(it) if it.prefix_len() < it.max_prefix_len());
-    detachments.iter().filter(is_subnet).count()
 }
 
 /// `values` is usually a few sorted runs, which the stable sort merges.

@@ -160,7 +160,7 @@ impl State {
             old.filter(|_| !has_same_addresses).into_iter().flat_map(VmSpec::list_addresses).collect();
         let is_kept = |address: &IpNet| has_same_addresses || old_addresses.contains(address);
         for address in new.spec.list_addresses().filter(|address| new.is_deleted || !is_kept(address)) {
-            self.effects.prerequisites.extend(self.indexes.list_address_removals(address));
+            self.await_address_removals(address);
         }
         for (spec, policy, change) in list_changed_memberships(old, Some(&new.spec)) {
             // A host may still use a group that is no longer tracked, until the removal of its reference is acknowledged.
@@ -249,9 +249,7 @@ impl State {
             // Another VM brought the same address, and that change may be unacknowledged.
             self.effects.prerequisites.push(group.members.get_version());
         }
-        let detachments = self.list_detachments(&id);
-        self.effects.prerequisites.extend(detachments.revisions);
-        self.effects.host_prerequisites.extend(detachments.host_revisions);
+        self.await_detachments(&id);
     }
 
     /// Returns each VM that has `policy` and an address once, among others: the VMs of the policy's tenants or, if those are

@@ -59,6 +59,8 @@ pub(super) struct Indexes {
     pub revoked_grants: BTreeMap<HostIndex, BTreeSet<Id>>,
     /// The unacknowledged changes that made each detachment, oldest first.
     pub detachments: BTreeMap<Detachment, Vec<Revision>>,
+    /// The same for each policy's [`Detachment::HostPolicy`], in the order of the revisions.
+    pub host_detachments: BTreeMap<Id, BTreeSet<(Revision, HostIndex)>>,
     /// The number of those detachments that removed a prefix of several addresses.
     pub removed_subnet_count: usize,
     pub usage: HashMap<String, Usage>,

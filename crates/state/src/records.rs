@@ -186,6 +186,10 @@ pub enum Detachment {
     Vm(Id),
     /// A policy, from a VM on which this host held a grant.
     HostPolicy(Id, HostIndex),
+    /// The change awaits every earlier detachment that concerns this dependency, and so stands for them. From feature level 5.
+    Summary(epochwall_protocol::content::DependencyId),
+    /// The same for the removals that overlap this prefix.
+    AddressSummary(IpNet),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

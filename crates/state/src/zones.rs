@@ -120,7 +120,7 @@ impl Indexes {
     pub fn add_zones(&mut self, tables: &Tables) {
         (0..).zip(&tables.hosts).for_each(|(index, host)| self.set_session_zone(index, host.get_session_zone()));
         for (_, backlog) in tables.list_zone_backlogs() {
-            backlog.detachments.iter().for_each(|detachment| self.insert_detachment(backlog.marker, detachment));
+            self.add_detachments(backlog.marker, &Vec::from_iter(backlog.detachments.iter().cloned()));
         }
     }
 
@@ -236,12 +236,16 @@ impl State {
             **holders -= &**hosts;
         }
         if is_blocked {
-            let is_relevant =
-                |item: &&Detachment| !matches!(**item, Detachment::HostPolicy(_, host) if !hosts.contains(host));
+            let is_relevant = |item: &&Detachment| match **item {
+                Detachment::HostPolicy(_, host) => hosts.contains(host),
+                // The marker stands for no change of another zone.
+                Detachment::Summary(_) | Detachment::AddressSummary(_) => false,
+                _ => true,
+            };
             for detachment in
                 backlog.add_change(change.revisions.clone(), change.detachments.iter().filter(is_relevant))
             {
-                self.indexes.insert_detachment(backlog.marker, detachment);
+                self.indexes.add_detachments(backlog.marker, std::slice::from_ref(detachment));
             }
         }
         is_blocked
@@ -276,7 +280,7 @@ impl State {
             _ if self.zone_backlogs.is_none() => return None,
             Command::DeleteVm { id } if self.get_vm(id.as_str()).is_none() => {
                 let revisions = self.list_last_detachments(&Detachment::Vm(id.clone()));
-                PendingDetachments { revisions, host_revisions: Vec::new() }
+                PendingDetachments { revisions, ..PendingDetachments::default() }
             }
             Command::DeletePolicy { .. } | Command::DeleteAddressSet { .. } => match command.get_dependency_id() {
                 Some(id) if self.get_version(&id) == Revision::ZERO => self.list_detachments(&id),
@@ -292,7 +296,7 @@ impl State {
 
     /// Makes the current entry depend on the result of [`Self::find_blocked_deletion`]. Returns whether there is one.
     pub(super) fn repeat_blocked_deletion(&mut self, command: &Command) -> bool {
-        let Some(PendingDetachments { revisions, host_revisions }) = self.find_blocked_deletion(command) else {
+        let Some(PendingDetachments { revisions, host_revisions, .. }) = self.find_blocked_deletion(command) else {
             return false;
         };
         self.effects.prerequisites.extend(revisions);

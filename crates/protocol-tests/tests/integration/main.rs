@@ -6,6 +6,7 @@ mod batches;
 mod changes;
 mod claimed_releases;
 mod deltas;
+mod detachment_summaries;
 mod directories;
 mod fetches;
 mod fixture;
