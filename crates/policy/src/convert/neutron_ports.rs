@@ -115,6 +115,7 @@ pub(super) fn add_ports(
         let is_new = conversion.policies.insert(Id::from_validated(UNFILTERED_POLICY), rules).is_none();
         ensure!(is_new, "group {UNFILTERED_POLICY}: this id is needed for the ports without port security");
     }
+    warn_about_pair_members(conversion, &ports);
     warn_about_shared_groups(conversion, &ports, options)
 }
 
@@ -130,6 +131,26 @@ fn list_dhcp_servers<'a>(ports: &'a [Port], subnets: &'a [Subnet]) -> DhcpServer
         }
     }
     servers
+}
+
+/// A VM's addresses are also its groups' members. `conversion.vms` has the VMs of `ports`, in their order.
+fn warn_about_pair_members(conversion: &mut Conversion, ports: &[&Port]) {
+    let mut named_groups = BTreeSet::new();
+    for (_, reference) in conversion.policies.values().flat_map(|rules| rules.get_references().iter()) {
+        if let Reference::Group(group) = reference {
+            named_groups.insert(group);
+        }
+    }
+    for (port, vm) in ports.iter().zip(&conversion.vms) {
+        let pairs = Vec::from_iter(port.allowed_address_pairs.iter().map(|pair| pair.ip_address.as_str())).join(", ");
+        for group in vm.policies.iter().filter(|group| !pairs.is_empty() && named_groups.contains(group)) {
+            conversion.warnings.push(format!(
+                "port {}: the rules that name group {group} also match its allowed_address_pairs {pairs}, as with the \
+                 iptables and OVS drivers; with OVN they do not, so move the port to a group that no rule names",
+                port.id
+            ));
+        }
+    }
 }
 
 /// A rule matches only the members that have the filtered VM's tenant.

@@ -61,9 +61,24 @@ fn each_guest_port_of_the_owner_becomes_a_vm() {
             "source_check": true, "serves_dhcp": false, "advertises_routers": false}]);
     assert_eq!(json!(vms), expected);
     assert_eq!(Vec::from_iter(policies.keys().map(|id| id.as_str())), ["acme.neutron-unfiltered", "acme.web"]);
-    assert_eq!(warnings.len(), 2, "{warnings:?}");
+    assert_eq!(warnings.len(), 3, "{warnings:?}");
     assert_contains(&warnings[0], &["each address from each MAC address"]);
     assert_contains(&warnings[1], &["admin_state_up"]);
+    assert_contains(&warnings[2], &["port paired", "group acme.web", "10.1.0.0/24"]);
+}
+
+#[test]
+fn address_pair_of_a_remote_group_member_gets_a_warning() {
+    let pairs = json!([{"ip_address": "0.0.0.0/0", "mac_address": "fa:16:3e:00:00:01"}]);
+    let ports = [
+        create_port("plain", "red", json!({})),
+        create_port("unnamed", "blue", json!({"allowed_address_pairs": pairs, "security_groups": ["db"]})),
+        create_port("router", "red", json!({"allowed_address_pairs": pairs})),
+    ];
+    let Conversion { mut warnings, .. } = convert_ports(&ports, |_| {}).unwrap();
+    warnings.retain(|warning| warning.starts_with("port "));
+    assert_eq!(warnings.len(), 1, "{warnings:?}");
+    assert_contains(&warnings[0], &["port router", "group web", "0.0.0.0/0", "OVN"]);
 }
 
 #[test]
