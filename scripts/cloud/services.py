@@ -265,5 +265,8 @@ class Cloud:
         output = self.run_sync()
         check_condition(output == "0 resources differed\n", output)
 
-    def start_neutron_workers(self) -> subprocess.Popen[bytes]:
-        return self.start_process("neutron-workers", "neutron-periodic-workers", "--config-file", NEUTRON_CONFIG)
+    def start_neutron_workers(self, overrides: Sections | None = None) -> subprocess.Popen[bytes]:
+        override_file = NEUTRON_CONFIG.with_name("workers-overrides.conf")
+        self.write_config(override_file, overrides or {})
+        files = ("--config-file", NEUTRON_CONFIG, "--config-file", override_file)
+        return self.start_process("neutron-workers", "neutron-periodic-workers", *files)

@@ -19,6 +19,7 @@ RETRY_DELAY_S = 0.1
 CONNECTIONS_PER_NODE = 16
 RETRIED_STATUSES = {408, 429, 503, 504}
 RETRIED_CODES = {"change-pending", "fence-pending"}
+CHANGES_PATH = "/v1/changes"
 
 
 class EpochwallError(Exception):
@@ -51,6 +52,12 @@ class CallOptions:
     @staticmethod
     def from_timeout(timeout_s: float, user: str | None = None) -> "CallOptions":
         return CallOptions(time.monotonic() + timeout_s, user=user)
+
+
+def _require_enforcement(request: str, change: JsonObject) -> JsonObject:
+    if change.get("state") != "enforced":
+        raise EpochwallError(f"{request} has the state {change.get('state')!r}, not 'enforced'")
+    return change
 
 
 class Client:
@@ -94,16 +101,23 @@ class Client:
         query: Query | None = None,
         *,
         must_be_absent: bool = False,
+        expected_version: int | None = None,
     ) -> JsonObject:
         """Returns the change only once it is `enforced`. The write takes effect at most once."""
         headers = {"Idempotency-Key": str(uuid.uuid4()), "Content-Type": "application/json"}
         if must_be_absent:
             headers["If-None-Match"] = "*"
+        if expected_version is not None:
+            headers["If-Match"] = f'"{expected_version}"'
         content = None if body is None else json.dumps(body).encode()
-        change = self._call(method, path, content, query or {}, headers, options)
-        if change.get("state") != "enforced":
-            raise EpochwallError(f"{method} {path} has the state {change.get('state')!r}, not 'enforced'")
-        return change
+        return _require_enforcement(
+            f"{method} {path}", self._call(method, path, content, query or {}, headers, options)
+        )
+
+    def wait_for_change(self, revision: int, options: CallOptions) -> None:
+        """Waits for what the write at `revision` waits for."""
+        path = f"{CHANGES_PATH}/{revision}"
+        _require_enforcement(f"GET {path}", self.read_resource(path, options))
 
     def _call(
         self, method: str, path: str, content: bytes | None, query: Query, headers: dict[str, str], options: CallOptions
@@ -115,7 +129,8 @@ class Client:
         url, attempt_timeout_s, failure = self._preferred_url, FIRST_ATTEMPT_TIMEOUT_S, "no attempt was made"
         while (remaining_s := options.deadline - time.monotonic()) > 0:
             timeout_s = min(attempt_timeout_s, remaining_s)
-            parameters = query if method == "GET" else {**query, "timeout_ms": max(1, int(timeout_s * 1000))}
+            is_waiting = method != "GET" or path.startswith(CHANGES_PATH)
+            parameters = {**query, "timeout_ms": max(1, int(timeout_s * 1000))} if is_waiting else query
             delay_s, attempt_start = RETRY_DELAY_S, time.monotonic()
             try:
                 response = self._pool.request(

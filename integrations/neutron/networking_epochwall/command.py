@@ -23,6 +23,7 @@ def main() -> None:
         cfg.CONF(sys.argv[1:], project="neutron", description=__doc__)
         options = cfg.CONF[config.GROUP]
         reconciler = Reconciler(Synchronizer(config.create_client()), options.timeout, options.comparison_interval)
+        reconciler.wait_for_revocations()
         print(f"{reconciler.compare_resources()} resources differed")
         if all(reconciler.replay_journal(min_age_s=0) for _ in range(REPLAY_COUNT)):
             sys.exit("error: some resources are not enforced")

@@ -17,6 +17,7 @@ MAX_RULE_COUNT = 100_000
 MAX_REFERENCING_RULE_COUNT = 4096
 MAX_LIST_LENGTHS = {"policies": 16, "addresses": 256, "additional_macs": 32}
 MAX_DHCP_SERVER_COUNT = 16
+MAX_SET_ADDRESS_COUNT = 1_000_000
 TENANT_PATTERN = re.compile(r"[a-z0-9][a-z0-9_-]{0,90}")
 
 RULE_PRIORITY = 1000
@@ -36,8 +37,12 @@ class InexpressibleError(ValueError):
     """Neutron accepts the input, but Epochwall cannot enforce its meaning."""
 
 
+def is_tenant_id(project_id: str | None) -> bool:
+    return TENANT_PATTERN.fullmatch(project_id or "") is not None
+
+
 def check_project_id(project_id: str) -> None:
-    if not TENANT_PATTERN.fullmatch(project_id or ""):
+    if not is_tenant_id(project_id):
         raise InexpressibleError(f"project_id {project_id!r} does not match {TENANT_PATTERN.pattern}")
 
 
@@ -48,13 +53,23 @@ def check_rule_counts(rule_count: int, referencing_rule_count: int) -> None:
         raise InexpressibleError(f"at most {MAX_REFERENCING_RULE_COUNT} rules of a security group can name a group")
 
 
+def is_ipv4_in_ipv6_notation(network: ipaddress.IPv4Network | ipaddress.IPv6Network) -> bool:
+    """The store's `check_address_family`, for a prefix without host bits."""
+    if network.version == 4 or network.prefixlen <= 96:
+        return False
+    is_compatible_form = network.prefixlen == 128 and 1 << 24 <= int(network.network_address) < 1 << 32
+    return is_compatible_form or network.network_address.ipv4_mapped is not None
+
+
 def convert_prefix(text: str) -> str:
     """Clears the host bits."""
     try:
         network = ipaddress.ip_network(text, strict=False)
     except ValueError as error:
         raise InexpressibleError(str(error)) from error
-    if network.version == 6 and network.prefixlen > 96 and network.network_address.ipv4_mapped:
+    if "%" in text:
+        raise InexpressibleError(f"{text} has a zone index")
+    if is_ipv4_in_ipv6_notation(network):
         raise InexpressibleError(f"{text} is an IPv4 address in IPv6 notation")
     return str(network)
 
@@ -110,8 +125,9 @@ def is_filtered(port: Record) -> bool:
     return not port["device_owner"].startswith(constants.DEVICE_OWNER_NETWORK_PREFIX)
 
 
-def derive_link_local_address(mac: str) -> str:
-    octets = bytes.fromhex(mac.replace(":", ""))
+def derive_link_local_address(mac: str | None) -> str:
+    """Only a VM of another writer can have no `mac`."""
+    octets = bytes.fromhex(mac.replace(":", "")) if mac else bytes(6)
     interface_id = bytes([octets[0] ^ 2]) + octets[1:3] + b"\xff\xfe" + octets[3:]
     return f"{ipaddress.IPv6Address(bytes.fromhex('fe80000000000000') + interface_id)}/128"
 
@@ -129,19 +145,25 @@ def convert_port(port: Record, policy_ids: Iterable[str], dhcp_servers: Sequence
     pairs, mac = port.get("allowed_address_pairs") or [], convert_mac(str(port["mac_address"]))
     is_secured = port.get("port_security_enabled", True)
     unfiltered_id = f"{port['project_id']}.{UNFILTERED_POLICY_NAME}"
+    dhcp_servers = [item for item in dhcp_servers if not is_ipv4_in_ipv6_notation(ipaddress.ip_network(item))]
     spec = {
         "tenant": port["project_id"],
         "policies": sorted(policy_ids) if is_secured else [unfiltered_id],
         "mac": mac,
         "addresses": sorted({convert_prefix(str(item["ip_address"])) for item in [*port["fixed_ips"], *pairs]}),
         "additional_macs": sorted({convert_mac(str(pair["mac_address"])) for pair in pairs} - {mac}),
-        "dhcp_servers": list(dhcp_servers[:MAX_DHCP_SERVER_COUNT]),
+        "dhcp_servers": dhcp_servers[:MAX_DHCP_SERVER_COUNT],
         "source_check": is_secured,
     }
     for field, max_length in MAX_LIST_LENGTHS.items():
         if len(spec[field]) > max_length:
             raise InexpressibleError(f"the port needs {len(spec[field])} {field}, but at most {max_length} are allowed")
     return withhold_vm_grants(spec, set() if port["admin_state_up"] else {ALL_GRANTS})
+
+
+def convert_port_without_grants(port: Record) -> JsonObject:
+    fields = {"fixed_ips": [], "allowed_address_pairs": [], "admin_state_up": False}
+    return convert_port({**port, **fields}, [])
 
 
 def list_vm_grants(spec: JsonObject) -> set[str]:

@@ -13,6 +13,7 @@ import sqlalchemy as sa
 from . import conversion, journal, records
 from .client import JsonObject
 from .conversion import ALL_GRANTS, InexpressibleError, Record
+from .placement import Binding
 from .resources import UNFILTERED_POLICY_NAME, Kind, Resource
 
 LOG = logging.getLogger(__name__)
@@ -22,7 +23,12 @@ WithheldGrants = Mapping[Resource, Set[str]]
 def build_body(connection: sa.Connection, resource: Resource) -> JsonObject | None:
     """Returns None if the policy, address set or VM should not exist."""
     builders = {Kind.POLICY: _build_policy, Kind.ADDRESS_SET: _build_address_set, Kind.VM: _build_vm}
-    return builders[resource.kind](connection, resource, journal.read_withheld_grants(connection))
+    return builders[resource.kind](connection, resource, journal.read_withheld_grants(connection, resource))
+
+
+def build_binding(connection: sa.Connection, port_id: str) -> Binding:
+    is_revoked = bool(journal.read_withheld_grants(connection, Resource(Kind.PLACEMENT, port_id)))
+    return Binding(None) if is_revoked else records.read_binding(connection, port_id)
 
 
 def compute_digest(body: JsonObject | None) -> str | None:
@@ -65,6 +71,8 @@ def _build_policy(connection: sa.Connection, resource: Resource, withheld: Withh
 def _build_address_set(connection: sa.Connection, resource: Resource, withheld: WithheldGrants) -> JsonObject | None:
     if _find_group(connection, resource) is None:
         return None
+    if ALL_GRANTS in withheld[resource]:
+        return {"addresses": []}
     prefixes = set()
     for address in set(records.read_addresses(connection, resource.neutron_id)) - withheld[resource]:
         try:
@@ -75,13 +83,21 @@ def _build_address_set(connection: sa.Connection, resource: Resource, withheld: 
 
 
 def _build_vm(connection: sa.Connection, resource: Resource, withheld: WithheldGrants) -> JsonObject | None:
+    """A VM is deleted only with its port, because a new one would lack the operator's restrictions."""
     port = records.find_port(connection, resource.id)
-    if port is None or not conversion.is_filtered(port):
+    if port is None:
         return None
+    try:
+        empty_spec = conversion.convert_port_without_grants(port)
+    except InexpressibleError as error:
+        LOG.error("Port %s has no VM, and so no traffic: %s", resource.id, error)
+        return None
+    if not conversion.is_filtered(port):
+        return empty_spec
     policy_ids = [policy.id for policy in list_policies(connection, port)]
     try:
         spec = conversion.convert_port(port, policy_ids, records.read_dhcp_servers(connection, port))
     except InexpressibleError as error:
-        LOG.error("Port %s has no VM, and so no traffic: %s", resource.id, error)
-        return None
+        LOG.error("Port %s allows nothing: %s", resource.id, error)
+        return empty_spec
     return conversion.withhold_vm_grants(spec, withheld[resource])

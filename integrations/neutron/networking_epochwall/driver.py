@@ -1,22 +1,21 @@
-"""The ML2 mechanism driver. It binds ports, records their changes, and supplies the workers."""
+"""The ML2 mechanism driver. It binds ports, installs the hooks, and supplies the workers."""
 
 import logging
 from collections.abc import Callable
 from typing import Any, Literal
 from urllib.parse import quote
 
-from neutron import worker
-from neutron_lib import constants
+from neutron import policy, worker
 from neutron_lib.api.definitions import portbindings
+from neutron_lib.callbacks import events, registry, resources
+from neutron_lib.context import Context
 from neutron_lib.plugins.ml2 import api
 from oslo_config import cfg
 
-from . import config, conversion, journal, provisioning, records, validation
+from . import config, conversion, plugin_patches, provisioning, records
 from .client import CallOptions, DeadlineError, EpochwallError, RefusalError
-from .errors import translate_errors
 from .hooks import Hooks
 from .reconciler import Reconciler
-from .resources import Kind, Resource
 from .synchronizer import Synchronizer
 
 LOG = logging.getLogger(__name__)
@@ -44,10 +43,11 @@ def _create_worker(function: Callable[[], object], interval_s: float) -> worker.
     return worker.PeriodicWorker(run_function, interval_s, 0, desc=f"epochwall {function.__name__}")
 
 
-def _mark_network_vms(context: Any, network_id: str) -> None:  # noqa: ANN401
-    """The network's DHCP servers have changed. The worker writes its VMs."""
-    connection = context.plugin_context.session.connection()
-    journal.mark_pending(connection, records.list_vms(connection, network_id))
+def _load_access_policies(*_: object, **__: object) -> None:
+    """Neutron loads them in a process's first request, and meanwhile denies concurrent requests with 404."""
+    policy.init()
+    # It loads neutron-lib's policies.
+    Context()
 
 
 class EpochwallMechanismDriver(api.MechanismDriver):
@@ -58,13 +58,17 @@ class EpochwallMechanismDriver(api.MechanismDriver):
         self._synchronizer = Synchronizer(self._client)
         self._hooks = Hooks(self._synchronizer, self._options.timeout)
         self._hooks.subscribe_handlers()
+        plugin_patches.install_patches(self._hooks.run_call)
+        registry.subscribe(_load_access_policies, resources.PROCESS, events.AFTER_INIT)
 
     @property
     def connectivity(self) -> Literal["l2"]:
         return "l2"
 
     def get_workers(self) -> list[worker.PeriodicWorker]:
-        reconciler = Reconciler(self._synchronizer, self._options.timeout, self._options.comparison_interval)
+        reconciler = Reconciler(
+            self._synchronizer, self._options.timeout, self._options.comparison_interval, provisioning.bind_port
+        )
         return [
             _create_worker(reconciler.replay_journal, RECONCILIATION_INTERVAL_S),
             _create_worker(reconciler.compare_if_due, RECONCILIATION_INTERVAL_S),
@@ -81,37 +85,14 @@ class EpochwallMechanismDriver(api.MechanismDriver):
                 context.set_binding(segment[api.ID], portbindings.VIF_TYPE_TAP, VIF_DETAILS)
                 return
 
-    def create_port_precommit(self, context: Any) -> None:  # noqa: ANN401
-        port, connection = context.current, context.plugin_context.session.connection()
-        if conversion.is_filtered(port):
-            with translate_errors():
-                validation.validate_port(connection, port)
-            journal.mark_pending(connection, [Resource(Kind.VM, port["id"])])
-        elif port["device_owner"] == constants.DEVICE_OWNER_DHCP:
-            _mark_network_vms(context, port["network_id"])
-
     def update_port_precommit(self, context: Any) -> None:  # noqa: ANN401
         """Unlike `PRECOMMIT_UPDATE`, this also follows the commit or the activation of a binding."""
         port, previous_port = context.current, context.original
         changed_fields = {name for name, value in port.items() if previous_port.get(name) != value}
-        owners = {port["device_owner"], previous_port["device_owner"]}
-        if constants.DEVICE_OWNER_DHCP in owners and changed_fields & {"fixed_ips", "device_owner"}:
-            _mark_network_vms(context, port["network_id"])
-        if conversion.is_filtered(port) and changed_fields & {*BINDING_FIELDS, "admin_state_up"}:
-            journal.mark_pending(context.plugin_context.session.connection(), [Resource(Kind.PLACEMENT, port["id"])])
-            if records.VIF_DETAILS_KEY in (context.vif_details or {}):
-                provisioning.block_port(context.plugin_context, port["id"])
-
-    def delete_port_precommit(self, context: Any) -> None:  # noqa: ANN401
-        port = context.current
-        if conversion.is_filtered(port):
-            journal.mark_pending(context.plugin_context.session.connection(), [Resource(Kind.VM, port["id"])])
-        elif port["device_owner"] == constants.DEVICE_OWNER_DHCP:
-            _mark_network_vms(context, port["network_id"])
-
-    def update_subnet_precommit(self, context: Any) -> None:  # noqa: ANN401
-        if any(context.current[name] != context.original[name] for name in ("enable_dhcp", "gateway_ip")):
-            _mark_network_vms(context, context.current["network_id"])
+        if changed_fields & {*BINDING_FIELDS, "admin_state_up"} and records.VIF_DETAILS_KEY in (
+            context.vif_details or {}
+        ):
+            provisioning.block_port(context.plugin_context, port["id"])
 
     def _may_have_agent(self, host: str) -> bool:
         """A running guest's port is bound again at times, so only a definite answer fails a binding."""

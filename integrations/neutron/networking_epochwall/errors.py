@@ -26,8 +26,24 @@ class EpochwallNotEnforced(exceptions.ServiceUnavailable):
         exceptions.NeutronException.__init__(self, reason=reason)
 
 
+class EpochwallConflict(exceptions.Conflict):
+    message = "Epochwall has not confirmed the change, so repeat the request: %(reason)s."
+
+    def __init__(self, reason: object) -> None:
+        exceptions.NeutronException.__init__(self, reason=reason)
+
+
+class EpochwallQuotaExceeded(exceptions.Conflict):
+    message = "Epochwall's quota would be exceeded: %(reason)s."
+
+    def __init__(self, reason: object) -> None:
+        exceptions.NeutronException.__init__(self, reason=reason)
+
+
 @contextmanager
-def translate_errors() -> Iterator[None]:
+def translate_errors(
+    failure_type: type[EpochwallNotEnforced | EpochwallConflict] = EpochwallNotEnforced,
+) -> Iterator[None]:
     try:
         yield
     except InexpressibleError as error:
@@ -35,4 +51,4 @@ def translate_errors() -> Iterator[None]:
     except EpochwallError as error:
         # The details name store nodes and hosts, which a project's users must not see.
         LOG.warning("A request fails: %s", error)
-        raise EpochwallNotEnforced(reason=error.code if isinstance(error, RefusalError) else "timeout") from error
+        raise failure_type(reason=error.code if isinstance(error, RefusalError) else "timeout") from error

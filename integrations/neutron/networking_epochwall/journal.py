@@ -4,15 +4,17 @@
 it too, reads the resource in the same transaction, and sends the value as `source_revision`. So a write with a
 greater value contains every change that was committed before a write with a lower one began.
 
-`REVOCATIONS` has the grants that a request is about to remove. Writes omit them already.
+`REVOCATIONS` has the grants that a request is about to remove. Writes omit them already. The request renews its
+rows while it runs.
 """
 
 import json
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from datetime import datetime
 
 import sqlalchemy as sa
 from sqlalchemy.dialects import mysql
@@ -27,7 +29,7 @@ RESOURCES = sa.Table(
     sa.Column("id", sa.String(128), primary_key=True),
     sa.Column("revision", sa.BigInteger, nullable=False),
     sa.Column("enforced_revision", sa.BigInteger, nullable=False),
-    # Of the body that `enforced_revision` wrote.
+    # Of the body that `enforced_revision` wrote. For a placement, the VM's state for which the last step was planned.
     sa.Column("digest", sa.String(64)),
     # Null if `revision` is enforced, and otherwise the time of the last increment.
     sa.Column("pending_time", sa.DateTime, index=True),
@@ -39,8 +41,10 @@ REVOCATIONS = sa.Table(
     sa.Column("kind", sa.String(16), nullable=False),
     sa.Column("resource_id", sa.String(128), nullable=False),
     sa.Column("grants", sa.Text, nullable=False),
-    sa.Column("creation_time", sa.DateTime, nullable=False),
+    sa.Column("creation_time", sa.DateTime, nullable=False, key="renewal_time"),
 )
+# A revocation that has not been renewed for this long is abandoned.
+REVOCATION_LIFETIME_S = 10
 
 
 @dataclass(frozen=True)
@@ -49,12 +53,17 @@ class Entry:
     enforced_revision: int
     digest: str | None
 
+    @property
+    def is_pending(self) -> bool:
+        return self.enforced_revision < self.revision
+
 
 @dataclass(frozen=True)
 class Revocation:
     resource: Resource
     grants: frozenset[str]
     id: str = field(default_factory=lambda: str(uuid.uuid4()))
+    renewal_time: datetime | None = None
 
 
 def _match_resource(resource: Resource) -> sa.ColumnElement[bool]:
@@ -91,7 +100,7 @@ def record_enforcement(connection: sa.Connection, resource: Resource, revision: 
     """A `digest` of None means that the resource does not exist."""
     is_latest = RESOURCES.c.revision == revision
     if digest is None:
-        connection.execute(sa.delete(RESOURCES).where(_match_resource(resource), is_latest))
+        remove_entry(connection, resource, revision)
     connection.execute(
         sa.update(RESOURCES)
         .where(_match_resource(resource), RESOURCES.c.enforced_revision < revision, RESOURCES.c.revision >= revision)
@@ -101,6 +110,27 @@ def record_enforcement(connection: sa.Connection, resource: Resource, revision: 
             pending_time=sa.case((is_latest, sa.null()), else_=RESOURCES.c.pending_time),
         )
     )
+
+
+def begin_placement(connection: sa.Connection, resource: Resource) -> tuple[int, str | None]:
+    """Returns a new revision, and the VM's state for which the last step was planned."""
+    revision = allocate_revision(connection, resource, 0)
+    return revision, connection.scalar(sa.select(RESOURCES.c.digest).where(_match_resource(resource)))
+
+
+def record_step(connection: sa.Connection, resource: Resource, revision: int, state: str | None) -> bool:
+    """Returns False if the binding has changed, or another writer has begun, since `revision` was allocated."""
+    update = sa.update(RESOURCES).where(_match_resource(resource), RESOURCES.c.revision == revision)
+    return connection.execute(update.values(digest=state)).rowcount == 1
+
+
+def remove_entry(connection: sa.Connection, resource: Resource, revision: int) -> None:
+    """Changes nothing if the resource has changed, or another writer has begun, since `revision` was allocated."""
+    connection.execute(sa.delete(RESOURCES).where(_match_resource(resource), RESOURCES.c.revision == revision))
+
+
+def select_pending(connection: sa.Connection, resources: Iterable[Resource]) -> list[Resource]:
+    return [resource for resource in resources if (entry := find_entry(connection, resource)) and entry.is_pending]
 
 
 def list_pending(connection: sa.Connection, min_age_s: int) -> list[Resource]:
@@ -116,9 +146,15 @@ def add_revocation(connection: sa.Connection, revocation: Revocation) -> None:
             kind=revocation.resource.kind.value,
             resource_id=revocation.resource.id,
             grants=json.dumps(sorted(revocation.grants)),
-            creation_time=sa.func.utc_timestamp(),
+            renewal_time=sa.func.utc_timestamp(),
         )
     )
+
+
+def renew_revocations(connection: sa.Connection, revocation_ids: Collection[str]) -> None:
+    is_current = ~_match_age(REVOCATIONS.c.renewal_time, REVOCATION_LIFETIME_S)
+    update = sa.update(REVOCATIONS).where(REVOCATIONS.c.id.in_(revocation_ids), is_current)
+    connection.execute(update.values(renewal_time=sa.func.utc_timestamp()))
 
 
 def remove_revocation(connection: sa.Connection, revocation: Revocation) -> bool:
@@ -126,18 +162,25 @@ def remove_revocation(connection: sa.Connection, revocation: Revocation) -> bool
     return connection.execute(sa.delete(REVOCATIONS).where(REVOCATIONS.c.id == revocation.id)).rowcount == 1
 
 
-def list_revocations(connection: sa.Connection, min_age_s: int | None = None) -> list[Revocation]:
-    query = sa.select(REVOCATIONS)
-    if min_age_s is not None:
-        query = query.where(_match_age(REVOCATIONS.c.creation_time, min_age_s))
+def list_revocations(connection: sa.Connection, *conditions: sa.ColumnElement[bool]) -> list[Revocation]:
     return [
-        Revocation(Resource(Kind(row.kind), row.resource_id), frozenset(json.loads(row.grants)), row.id)
-        for row in connection.execute(query)
+        Revocation(Resource(Kind(kind), resource_id), frozenset(json.loads(grants)), revocation_id, renewal_time)
+        for revocation_id, kind, resource_id, grants, renewal_time in connection.execute(
+            sa.select(REVOCATIONS).where(*conditions)
+        )
     ]
 
 
-def read_withheld_grants(connection: sa.Connection) -> defaultdict[Resource, set[str]]:
+def list_abandoned_revocations(connection: sa.Connection) -> list[Revocation]:
+    return list_revocations(connection, _match_age(REVOCATIONS.c.renewal_time, REVOCATION_LIFETIME_S))
+
+
+def read_withheld_grants(connection: sa.Connection, resource: Resource) -> defaultdict[Resource, set[str]]:
+    """Returns those of `resource`. For a policy it also returns those of the others, which its rules can name."""
+    conditions = [REVOCATIONS.c.kind == resource.kind.value]
+    if resource.kind != Kind.POLICY:
+        conditions.append(REVOCATIONS.c.resource_id == resource.id)
     grants: defaultdict[Resource, set[str]] = defaultdict(set)
-    for revocation in list_revocations(connection):
+    for revocation in list_revocations(connection, *conditions):
         grants[revocation.resource] |= revocation.grants
     return grants

@@ -22,22 +22,43 @@ class Step:
     body: JsonObject
 
 
+def find_undecided_migration(vm: JsonObject) -> JsonObject | None:
+    migration = vm.get("current_migration")
+    return migration if migration and migration.get("decision") is None else None
+
+
+def describe_state(vm: JsonObject) -> str:
+    """A step can take effect while the VM has the state that it was planned for. Each step ends that state."""
+    migration = find_undecided_migration(vm)
+    return f"migration {migration['epoch']}" if migration else f"epoch {vm['latest_epoch']}"
+
+
+def _plan_rollback(vm: JsonObject, migration: JsonObject) -> Step:
+    # After a release the guest may run on the target, whatever Nova has concluded. A recovered migration has no release
+    # to protect: its staged epoch is revoked, and the gate is open on the source.
+    is_recovered = vm.get("recovered_migration_epoch") is not None
+    return Step("migration/abort", {"epoch": migration["epoch"], "unless_released": not is_recovered})
+
+
+def plan_fence(vm: JsonObject) -> Step:
+    """Returns a step that ends the VM's state and leaves it on its host."""
+    expectation = {"expected_epoch": vm["latest_epoch"]}
+    if migration := find_undecided_migration(vm):
+        return _plan_rollback(vm, migration)
+    return Step("place", {"host": vm["host"]} | expectation) if vm.get("host") else Step("unplace", expectation)
+
+
 def plan_step(vm: JsonObject, binding: Binding) -> Step | None:
-    """Returns None if nothing is left to do. Each step names an epoch, so a late one is refused."""
+    """Returns None if the VM agrees with `binding`, which must not be pending."""
     host, migration = vm.get("host"), vm.get("current_migration")
     expectation = {"expected_epoch": vm["latest_epoch"]}
-    if binding.is_pending:
-        return None
-    if migration and migration.get("decision") is None:
+    if migration and find_undecided_migration(vm):
         epoch = {"epoch": migration["epoch"]}
         if migration["target"] == binding.host:
             return Step("migration/cutover", epoch)
         if migration["source"] != binding.host:
             return Step("migration/abort", epoch)
-        if migration["target"] != binding.migration_target:
-            # After a release the guest may run on the target, whatever Nova has concluded.
-            return Step("migration/abort", epoch | {"unless_released": True})
-        return None
+        return _plan_rollback(vm, migration) if migration["target"] != binding.migration_target else None
     if binding.host is None:
         return Step("unplace", expectation) if host not in (None, binding.foreign_host) else None
     if host == binding.host:

@@ -31,6 +31,11 @@ def block_port(context: neutron_context.Context, port_id: str) -> None:
     provisioning_blocks.add_provisioning_component(context, port_id, resource_types.PORT, ENTITY)
 
 
+def bind_port(port_id: str) -> None:
+    """Completes a binding whose request has ended between ML2's two commits."""
+    directory.get_plugin().get_bound_port_context(neutron_context.get_admin_context(), port_id)
+
+
 class Provisioner:
     def __init__(self, client: Client) -> None:
         self._client = client

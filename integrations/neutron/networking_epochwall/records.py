@@ -8,12 +8,13 @@ from neutron.db.migration.models import head
 from neutron_lib import constants
 from neutron_lib.api.definitions import portbindings
 
-from .conversion import Record
+from .conversion import UNFILTERED_RULES, Record, is_tenant_id
 from .placement import Binding
-from .resources import Kind, Resource
+from .resources import UNFILTERED_POLICY_NAME, Kind, Resource
 
 SCHEMA: Mapping[str, sa.Table] = head.get_metadata().tables
 GROUPS = SCHEMA["securitygroups"]
+DEFAULT_GROUPS = SCHEMA["default_security_group"]
 RULES = SCHEMA["securitygrouprules"]
 DEFAULT_RULES = SCHEMA["securitygroupdefaultrules"]
 MEMBERSHIPS = SCHEMA["securitygroupportbindings"]
@@ -22,6 +23,7 @@ ADDRESSES = SCHEMA["address_associations"]
 PORTS = SCHEMA["ports"]
 FIXED_IPS = SCHEMA["ipallocations"]
 SUBNETS = SCHEMA["subnets"]
+SEGMENTS = SCHEMA["networksegments"]
 ADDRESS_PAIRS = SCHEMA["allowedaddresspairs"]
 PORT_SECURITY = SCHEMA["portsecuritybindings"]
 BINDINGS = SCHEMA["ml2_port_bindings"]
@@ -42,12 +44,16 @@ def find_row(connection: sa.Connection, table: sa.Table, neutron_id: str) -> Rec
 
 
 def list_resources(connection: sa.Connection, kind: Kind, neutron_ids: Collection[str] | None = None) -> list[Resource]:
-    """Lists the policies or the address sets: all, or those of `neutron_ids`."""
+    """Lists the policies or the address sets: all, or those of `neutron_ids`, which can be in any case.
+
+    A group whose project cannot be a tenant has no resource.
+    """
     table = TABLES[kind]
     query = sa.select(table.c.project_id, table.c.id)
     if neutron_ids is not None:
         query = query.where(table.c.id.in_(neutron_ids))
-    return [Resource.from_project(kind, row.project_id, row.id) for row in connection.execute(query)]
+    rows = connection.execute(query)
+    return [Resource.from_project(kind, row.project_id, row.id) for row in rows if is_tenant_id(row.project_id)]
 
 
 def list_vms(connection: sa.Connection, network_id: str | None = None) -> list[Resource]:
@@ -57,11 +63,24 @@ def list_vms(connection: sa.Connection, network_id: str | None = None) -> list[R
     return [Resource(Kind.VM, port_id) for port_id in connection.scalars(query)]
 
 
+def list_subnet_port_ids(connection: sa.Connection, subnet_id: str) -> list[str]:
+    return list(connection.scalars(sa.select(FIXED_IPS.c.port_id).where(FIXED_IPS.c.subnet_id == subnet_id)))
+
+
 def read_rules(connection: sa.Connection, condition: sa.ColumnElement[bool]) -> list[Record]:
-    """Each rule also has `remote_project_id`, the owner of the group or address group that it names."""
-    remote_project_id = sa.func.coalesce(GROUPS.c.project_id, ADDRESS_GROUPS.c.project_id).label("remote_project_id")
+    """Each rule also has `remote_project_id`, the owner of the group or address group that it names.
+
+    The id of that group is its own row's, because a rule stores the request's spelling.
+    """
+    remote_columns = {
+        "remote_project_id": sa.func.coalesce(GROUPS.c.project_id, ADDRESS_GROUPS.c.project_id),
+        "remote_group_id": sa.func.coalesce(GROUPS.c.id, RULES.c.remote_group_id),
+        "remote_address_group_id": sa.func.coalesce(ADDRESS_GROUPS.c.id, RULES.c.remote_address_group_id),
+    }
+    own_columns = [column for column in RULES.c if column.name not in remote_columns]
     query = (
-        sa.select(RULES, remote_project_id)
+        sa.select(*own_columns, *(column.label(name) for name, column in remote_columns.items()))
+        .select_from(RULES)
         .outerjoin(GROUPS, GROUPS.c.id == RULES.c.remote_group_id)
         .outerjoin(ADDRESS_GROUPS, ADDRESS_GROUPS.c.id == RULES.c.remote_address_group_id)
         .where(condition)
@@ -76,6 +95,42 @@ def count_rules(connection: sa.Connection, group_id: str) -> tuple[int, int]:
     query = sa.select(sa.func.count(), sa.func.count(reference)).where(RULES.c.security_group_id == group_id)
     rule_count, referencing_rule_count = connection.execute(query).one()
     return rule_count, referencing_rule_count
+
+
+def count_addresses(connection: sa.Connection, address_group_id: str) -> int:
+    return connection.scalar(sa.select(sa.func.count()).where(ADDRESSES.c.address_group_id == address_group_id)) or 0
+
+
+def count_project_usage(connection: sa.Connection, project_id: str) -> tuple[int, int]:
+    """Returns the number of the policies and sets that the project needs, and that of their rules and addresses."""
+    conditions = (PORTS.c.project_id == project_id, IS_FILTERED, PORT_SECURITY.c.port_id == PORTS.c.id)
+    has_unfiltered_port = connection.scalar(
+        sa.select(sa.exists().where(*conditions, ~PORT_SECURITY.c.port_security_enabled))
+    )
+    group_count, item_count = (1, len(UNFILTERED_RULES)) if has_unfiltered_port else (0, 0)
+    for table, owner_column in ((GROUPS, RULES.c.security_group_id), (ADDRESS_GROUPS, ADDRESSES.c.address_group_id)):
+        query = sa.select(sa.func.count()).where(table.c.project_id == project_id)
+        group_count += connection.scalar(query) or 0
+        item_count += connection.scalar(query.where(owner_column == table.c.id)) or 0
+    return group_count, item_count
+
+
+def list_dependencies(connection: sa.Connection, resource: Resource) -> list[Resource]:
+    """Lists the policies and address sets that `resource` names in Neutron."""
+    if resource.kind == Kind.VM and (port := find_port(connection, resource.id)):
+        if port["port_security_enabled"]:
+            return list_resources(connection, Kind.POLICY, port["security_groups"])
+        return [Resource.from_project(Kind.POLICY, port["project_id"], UNFILTERED_POLICY_NAME)]
+    if resource.kind != Kind.POLICY:
+        return []
+    query = sa.select(RULES.c.remote_group_id, RULES.c.remote_address_group_id).distinct()
+    remote_ids = connection.execute(query.where(RULES.c.security_group_id == resource.neutron_id)).all()
+    return [
+        dependency
+        for kind, ids in zip((Kind.POLICY, Kind.ADDRESS_SET), zip(*remote_ids, strict=True), strict=False)
+        if any(ids)
+        for dependency in list_resources(connection, kind, [item for item in ids if item])
+    ]
 
 
 def list_referrers(connection: sa.Connection, resource: Resource) -> list[Resource]:
@@ -139,11 +194,14 @@ def read_binding(connection: sa.Connection, port_id: str) -> Binding:
     rows = _read_rows(connection, BINDINGS, BINDINGS.c.port_id == port_id, BINDINGS.c.status == constants.ACTIVE)
     if not rows or not rows[0]["host"]:
         return Binding(None)
-    if rows[0]["vif_type"] == portbindings.VIF_TYPE_UNBOUND:
-        return Binding(None, is_pending=True)
-    if VIF_DETAILS_KEY not in json.loads(rows[0]["vif_details"] or "{}"):
-        return Binding(None, foreign_host=rows[0]["host"].lower())
-    return Binding(rows[0]["host"], json.loads(rows[0]["profile"] or "{}").get("migrating_to") or None)
+    row = rows[0]
+    if row["vif_type"] == portbindings.VIF_TYPE_UNBOUND and row["vnic_type"] == portbindings.VNIC_NORMAL:
+        # ML2 binds no port of a network without segments.
+        has_segment = sa.exists().where(PORTS.c.id == port_id, SEGMENTS.c.network_id == PORTS.c.network_id)
+        return Binding(None, is_pending=bool(connection.scalar(sa.select(has_segment))))
+    if VIF_DETAILS_KEY not in json.loads(row["vif_details"] or "{}"):
+        return Binding(None, foreign_host=row["host"].lower())
+    return Binding(row["host"], json.loads(row["profile"] or "{}").get("migrating_to") or None)
 
 
 def list_blocked_ports(connection: sa.Connection, entity: str) -> list[Record]:

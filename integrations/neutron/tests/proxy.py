@@ -1,22 +1,26 @@
 """An HTTPS proxy in front of the store, which delays or fails chosen requests."""
 
+import fnmatch
 import http.client
 import ssl
 import threading
 from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 from urllib.parse import urlsplit
 
 from testbed.dev_cluster import DevCluster
+from testbed.namespaces import wait_until
 
 WAIT_TIMEOUT_S = 300
 
 
 @dataclass
 class Delay:
-    """Holds the first write of `path`, and its repeats, until `release` is called."""
+    """Holds the first write of `path`, which can be a glob pattern, and its repeats, until `release` is called."""
 
     path: str
     holds_response: bool
@@ -31,8 +35,16 @@ class Delay:
         self.arrival_event.set()
         self.release_event.wait(WAIT_TIMEOUT_S)
 
-    def wait_for_arrival(self) -> None:
-        assert self.arrival_event.wait(WAIT_TIMEOUT_S), f"no write of {self.path} arrived"
+    def wait_for_arrival(self, request: Future[Any] | None = None) -> None:
+        """Fails at once if `request` ends without the write."""
+        wait_until(
+            lambda: self.arrival_event.is_set() or bool(request and request.done()), "a write arrives", WAIT_TIMEOUT_S
+        )
+        assert self.arrival_event.is_set(), f"no write of {self.path} arrived"
+
+    def stop_matching(self) -> None:
+        """Only a write that has already arrived stays held."""
+        self.path = ""
 
     def release(self) -> int:
         """Returns the status of the store's first answer."""
@@ -48,6 +60,7 @@ class Proxy(ThreadingHTTPServer):
         self.cluster = cluster
         self.lock = threading.Lock()
         self.delays: list[Delay] = []
+        self.refused_paths: set[str] = set()
         certificates = cluster.directory / "certificates"
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(certificates / "store-0.pem", certificates / "store-0.key")
@@ -68,7 +81,8 @@ class Proxy(ThreadingHTTPServer):
     def find_delay(self, path: str, idempotency_key: str | None) -> Delay | None:
         with self.lock:
             for delay in self.delays:
-                if idempotency_key and delay.path == path and delay.idempotency_key in (None, idempotency_key):
+                is_match = fnmatch.fnmatchcase(path, delay.path)
+                if idempotency_key and is_match and delay.idempotency_key in (None, idempotency_key):
                     delay.idempotency_key = idempotency_key
                     return delay
         return None
@@ -79,6 +93,9 @@ class Handler(BaseHTTPRequestHandler):
 
     def forward_request(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if urlsplit(self.path).path in self.server.refused_paths:
+            self.send_error(503)
+            return
         delay = self.server.find_delay(urlsplit(self.path).path, self.headers.get("Idempotency-Key"))
         if delay and not delay.holds_response:
             delay.hold()

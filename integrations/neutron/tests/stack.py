@@ -4,6 +4,8 @@ import atexit
 import functools
 import os
 import signal
+import socket
+import struct
 import subprocess
 import unittest
 import uuid
@@ -14,7 +16,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from cloud.installation import BINARY
-from cloud.services import NEUTRON_PORT, Cloud, send_request
+from cloud.services import NEUTRON_CONFIG, NEUTRON_PORT, Cloud, Sections, send_request
 from networking_epochwall.client import CallOptions, Client, JsonObject
 from proxy import Proxy
 from testbed.dev_cluster import start_dev_cluster
@@ -24,6 +26,9 @@ TIMEOUT_S = 120
 # A second Neutron server, for the requests that are expected to time out.
 SHORT_TIMEOUT_PORT = NEUTRON_PORT + 1
 OUTSIDE_ADDRESS = "198.51.100.1"
+HOSTS = ("host-0", "host-1", "host-2")
+# The probe port's verdicts `gate_closed` and `lease_expired` (docs/packets.md).
+CLOSED_VERDICTS = (1, 2)
 
 
 @dataclass(frozen=True)
@@ -34,6 +39,15 @@ class Stack:
     """With the operator's token."""
 
 
+def build_overrides(cloud: Cloud, driver_options: Mapping[str, object]) -> Sections:
+    quotas = {f"quota_{name}": -1 for name in ("port", "security_group", "security_group_rule")}
+    return {
+        "epochwall": driver_options,
+        "quotas": quotas,
+        "oslo_policy": {"policy_file": cloud.directory / "policy.yaml"},
+    }
+
+
 @functools.cache
 def start_stack() -> Stack:
     cleanup = ExitStack()
@@ -41,15 +55,13 @@ def start_stack() -> Stack:
     atexit.register(cleanup.close)
     cloud, proxy = Cloud.create(cluster), Proxy(cluster)
     cloud.install_driver(has_keystone=False)
+    # The comparison begins with this list. So a worker behind the proxy can only replay the journal.
+    proxy.refused_paths.add("/v1/address-sets")
     # Without Keystone, no caller has the role that Nova binds ports with.
-    policy_file = cloud.directory / "policy.yaml"
-    policy_file.write_text("service_api: '@'\n")
+    (cloud.directory / "policy.yaml").write_text("service_api: '@'\n")
     for name, port, timeout_s in (("neutron", NEUTRON_PORT, TIMEOUT_S), ("short-timeout", SHORT_TIMEOUT_PORT, 2)):
         options = {"api_urls": proxy.url, "timeout": timeout_s, "segments": "vxlan"}
-        quotas = {f"quota_{name}": -1 for name in ("port", "security_group", "security_group_rule")}
-        cloud.start_neutron(
-            name, port, {"epochwall": options, "quotas": quotas, "oslo_policy": {"policy_file": policy_file}}
-        )
+        cloud.start_neutron(name, port, build_overrides(cloud, options))
     for port in (NEUTRON_PORT, SHORT_TIMEOUT_PORT):
         cloud.wait_for_neutron(port)
     return Stack(cloud, proxy, Client(cluster.urls, cluster.token, cluster.ca_file))
@@ -164,8 +176,11 @@ class DriverTestCase(unittest.TestCase):
 
     def is_allowed(self, port: JsonObject, port_number: int, source: str = OUTSIDE_ADDRESS) -> bool:
         """Whether the port's rules and address check admit a TCP connection."""
-        packet: JsonObject = {"direction": "ingress", "protocol": "tcp", "source": source}
-        packet |= {"destination": get_address(port), "destination_port": port_number}
+        return self.is_forwarded(port, "ingress", source, get_address(port), port_number)
+
+    def is_forwarded(self, port: JsonObject, direction: str, source: str, destination: str, port_number: int) -> bool:
+        packet: JsonObject = {"direction": direction, "protocol": "tcp", "source": source}
+        packet |= {"destination": destination, "destination_port": port_number}
         answer: JsonObject = {}
 
         def read_verdict() -> bool:
@@ -176,13 +191,37 @@ class DriverTestCase(unittest.TestCase):
         wait_until(read_verdict, "the port's host forwards", TIMEOUT_S)
         return {"forward": True, "drop": False}[answer["verdict"]]
 
+    def is_gate_open(self, port: JsonObject, host: str) -> bool:
+        """Asks the host itself, and not the store."""
+        address, _, probe_port = self.cloud.cluster.probe_addresses[host].rpartition(":")
+        request = struct.pack("!QBB", 1, 0, len(port["id"])) + port["id"].encode() + bytes(60)
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe_socket:
+            probe_socket.settimeout(TIMEOUT_S)
+            probe_socket.sendto(request, (address, int(probe_port)))
+            return probe_socket.recv(64)[8] not in CLOSED_VERDICTS
+
+    def try_sync(self) -> subprocess.CompletedProcess[str]:
+        """Runs `neutron-epochwall-sync` with the short timeout."""
+        files = (NEUTRON_CONFIG, NEUTRON_CONFIG.with_name("sync-overrides.conf"))
+        self.cloud.write_config(files[1], {"epochwall": {"timeout": 2}})
+        command = ["neutron-epochwall-sync", *(f"--config-file={file}" for file in files)]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    def start_extra_server(self, port: int, timeout_s: int = TIMEOUT_S) -> subprocess.Popen[bytes]:
+        """Starts a Neutron server for a test to kill."""
+        options = {"api_urls": self.proxy.url, "timeout": timeout_s, "segments": "vxlan"}
+        return self.cloud.start_neutron(f"extra-{port}", port, build_overrides(self.cloud, options))
+
+    def start_workers(self) -> subprocess.Popen[bytes]:
+        return self.cloud.start_neutron_workers({"epochwall": {"api_urls": self.proxy.url, "segments": "vxlan"}})
+
     def assert_rules_match(self, group: JsonObject) -> None:
         rules = self.call("GET", f"security-groups/{group['id']}")["security_group_rules"]
         self.assertEqual(self.read_rule_ids(group), {rule["id"] for rule in rules})
 
     @contextmanager
     def run_workers(self) -> Iterator[None]:
-        process = self.cloud.start_neutron_workers()
+        process = self.start_workers()
         try:
             yield
         finally:

@@ -26,6 +26,38 @@ class ComparisonTests(DriverTestCase):
         self.assertIsNotNone(self.find_resource(foreign_path))
         self.assertEqual(self.cloud.run_sync(), "0 resources differed\n")
 
+    def test_content_is_compared_whatever_the_journal_says(self) -> None:
+        group, removed_group = self.create_group(22), self.create_group(80)
+        port = self.create_port(group)
+        self.create_rule(group, None, protocol="icmp", port_range_min=8, remote_ip_prefix="192.0.2.7")
+        self.create_rule(group, None, protocol="gre", ethertype="IPv6", remote_group_id=group["id"])
+        self.cloud.run_sync()
+        # `cluster reconcile` changes a VM and keeps its `source_revision`, and creates VMs without one.
+        vm, policy_id = self.read_vm(port), f"{self.project_id}.{removed_group['id']}"
+        patch = {"policies": [*vm["policies"], policy_id], "source_revision": vm["source_revision"] + 1}
+        query = {"if_history": self.client.read_resource("/v1/identity", create_options())["history"]}
+        self.client.enforce_write("PATCH", f"/v1/vms/{port['id']}", patch, create_options(), query)
+        rules = self.client.read_resource(get_policy_path(group), create_options())["rules"]
+        self.overwrite_policy(group, 1, rules=[{**rule, "action": "deny"} for rule in rules])
+        run_sql(f"""UPDATE epochwall_resources SET revision = revision + 1, enforced_revision = enforced_revision + 1
+            WHERE id IN ('{port["id"]}', '{self.project_id}.{group["id"]}')""")
+        created_path, foreign_path = (f"/v1/vms/{uuid.uuid4()}" for _ in range(2))
+        self.client.enforce_write("PUT", f"/v1/policies/{self.project_id}.own", {"rules": []}, create_options())
+        for path, policy_ids in ((created_path, [policy_id]), (foreign_path, [policy_id, f"{self.project_id}.own"])):
+            self.client.enforce_write(
+                "PUT", path, {"tenant": self.project_id, "policies": policy_ids}, create_options()
+            )
+        self.assertEqual(self.cloud.run_sync(), "3 resources differed\n")
+        self.assertEqual([self.is_allowed(port, number) for number in (22, 80)], [True, False])
+        self.assertEqual([self.find_resource(path) is None for path in (created_path, foreign_path)], [True, False])
+
+    def test_copied_address_pair_of_a_remote_group_member_gets_a_warning(self) -> None:
+        group = self.create_group()
+        self.create_rule(group, 22, remote_group_id=group["id"])
+        port = self.create_port(group, allowed_address_pairs=[{"ip_address": "0.0.0.0/0"}])
+        run_sql(f"DELETE FROM epochwall_resources WHERE id = '{port['id']}'")
+        self.assertRegex(self.try_sync().stderr, f"WARNING: Port {port['id']}: .* 0.0.0.0/0")
+
     def test_existing_groups_that_name_each_other_are_copied(self) -> None:
         groups = self.create_group(), self.create_group()
         for group, other_group in (groups, groups[::-1]):
