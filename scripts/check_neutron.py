@@ -138,6 +138,22 @@ class GuestCheck:
         wait_until(lambda: self.call_neutron("GET", port_path)["status"] == "ACTIVE", "the port is ACTIVE", 60)
         print(f"migrated from {source} to {vm['host']}; the TCP stream's longest gap was {gap_s * 1000:.0f} ms")
 
+    def check_hot_plug(self, server_path: str) -> None:
+        fields = {name: self.port[name] for name in ("network_id", "security_groups")}
+        port_id = self.call_neutron("POST", "ports", {"port": fields})["id"]
+        self.call_nova("POST", f"{server_path}/os-interface", {"interfaceAttachment": {"port_id": port_id}})
+        wait_until(
+            lambda: self.call_neutron("GET", f"ports/{port_id}")["status"] == "ACTIVE", "the port is ACTIVE", 120
+        )
+        ports = self.cluster.call_api("GET", f"vms/{port_id}/ports")
+        is_open = (ports["host"], ports["nics"][0]["state"]) == (self.read_vm()["host"], "open")
+        check_condition(is_open, f"the attached port is {ports}")
+        self.call_nova("DELETE", f"{server_path}/os-interface/{port_id}")
+        vm_path = f"vms/{port_id}"
+        wait_until(lambda: self.cluster.call_api("GET", vm_path)["host"] is None, "it is unplaced", START_TIMEOUT_S)
+        self.open_connection(PERMITTED_PORT)
+        print("Nova attached a port to the running guest, and detached it")
+
     def check_outage(self) -> None:
         rule_path = self.allow_port(REVOKED_PORT)
         self.cluster.store_process.send_signal(signal.SIGSTOP)
@@ -157,6 +173,7 @@ class GuestCheck:
         print("Nova booted the guest")
         for _ in range(migration_count):
             self.migrate_guest(server_path, stream)
+        self.check_hot_plug(server_path)
         self.check_outage()
         self.call_nova("DELETE", server_path)
         wait_until(lambda: self.read_vm()["host"] is None, "the deleted server's VM is unplaced", START_TIMEOUT_S)

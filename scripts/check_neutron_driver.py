@@ -34,7 +34,18 @@ def main() -> None:
         options = {"SEED": arguments.seed, "STEPS": arguments.steps}
         variables = [f"RANDOM_TEST_{name}={value}" for name, value in options.items() if value is not None]
         timeout_s = TIMEOUT_S + STEP_TIMEOUT_S * (arguments.steps or 0)
-        command = ["env", *variables, "timeout", str(timeout_s), "python", "-u", "-m", "unittest", *discovery, *patterns]
+        command = [
+            "env",
+            *variables,
+            "timeout",
+            str(timeout_s),
+            "python",
+            "-u",
+            "-m",
+            "unittest",
+            *discovery,
+            *patterns,
+        ]
         sys.exit(installation.start_isolated(command, arguments.binary).wait())
 
 

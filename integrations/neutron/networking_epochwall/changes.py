@@ -96,6 +96,7 @@ class RowRecorder:
         self._unbound_port_ids: set[str] = set()
         self._dhcp_network_ids: set[str] = set()
         self._new_groups: set[Resource] = set()
+        self._added_item_counts: Counter[Resource] = Counter()
         self._default_groups: set[Resource] = set()
         self._new_rule_ids: defaultdict[str, list[str]] = defaultdict(list)
         self._groups: dict[tuple[Kind, str], list[Resource]] = {}
@@ -146,8 +147,9 @@ class RowRecorder:
         # Even a read can create a project's default group. The first port that needs it writes it.
         changes.deferred |= self._default_groups
         changes.written -= self._default_groups
-        for group in self._default_groups:
-            del changes.added_policy_counts[group.tenant or ""], changes.added_rule_counts[group.tenant or ""]
+        for group in changes.written:
+            changes.added_policy_counts[group.tenant or ""] += group in self._new_groups
+            changes.added_rule_counts[group.tenant or ""] += self._added_item_counts[group]
         for port_id, previous_state in self._port_states.items():
             self._derive_port_changes(connection, port_id, previous_state)
         for network_id in self._dhcp_network_ids:
@@ -181,7 +183,6 @@ class RowRecorder:
     def _record_group(self, connection: sa.Connection, kind: Kind, row: Any, operation: Operation) -> None:  # noqa: ANN401
         if operation is Operation.INSERT:
             conversion.check_project_id(row.project_id)
-            self._changes.added_policy_counts[row.project_id] += 1
         for group in self._find_group(connection, kind, row.id):
             if operation is Operation.DELETE:
                 self._changes.revoked_grants[group].add(ALL_GRANTS)
@@ -199,7 +200,7 @@ class RowRecorder:
             else:
                 self._changes.written.add(group)
             if operation is Operation.INSERT:
-                self._changes.added_rule_counts[group.tenant or ""] += 1
+                self._added_item_counts[group] += 1
 
     def _derive_port_changes(self, connection: sa.Connection, port_id: str, previous_state: PortState) -> None:
         changes, vm, placement = self._changes, Resource(Kind.VM, port_id), Resource(Kind.PLACEMENT, port_id)

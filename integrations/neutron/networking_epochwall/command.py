@@ -25,7 +25,9 @@ def main() -> None:
         reconciler = Reconciler(Synchronizer(config.create_client()), options.timeout, options.comparison_interval)
         reconciler.wait_for_revocations()
         print(f"{reconciler.compare_resources()} resources differed")
-        if all(reconciler.replay_journal(min_age_s=0) for _ in range(REPLAY_COUNT)):
+        if all(
+            reconciler.replay_journal(min_age_s=0, placement_timeout_s=options.timeout) for _ in range(REPLAY_COUNT)
+        ):
             sys.exit("error: some resources are not enforced")
     except (cfg.Error, EpochwallError, OSError, ValueError) as error:
         sys.exit(f"error: {error}")

@@ -139,7 +139,7 @@ class Hooks:
         connection, call = session.connection(), CURRENT_CALL.get()
         with translate_errors():
             changes: Changes = recorder.derive_changes(connection)
-        for project_id in {*changes.added_policy_counts, *changes.added_rule_counts}:
+        for project_id in changes.added_policy_counts + changes.added_rule_counts:
             added_counts = changes.added_policy_counts[project_id], changes.added_rule_counts[project_id]
             options = CallOptions.from_timeout(min(self._timeout_s, QUOTA_TIMEOUT_S))
             validation.check_quota(connection, self._synchronizer.client, project_id, added_counts, options)

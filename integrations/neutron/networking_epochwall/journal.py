@@ -138,17 +138,18 @@ def list_pending(connection: sa.Connection, min_age_s: int) -> list[Resource]:
     return [Resource(Kind(row.kind), row.id) for row in connection.execute(query.order_by(RESOURCES.c.pending_time))]
 
 
-def add_revocation(connection: sa.Connection, revocation: Revocation) -> None:
-    mark_pending(connection, [revocation.resource])
-    connection.execute(
-        sa.insert(REVOCATIONS).values(
-            id=revocation.id,
-            kind=revocation.resource.kind.value,
-            resource_id=revocation.resource.id,
-            grants=json.dumps(sorted(revocation.grants)),
-            renewal_time=sa.func.utc_timestamp(),
-        )
-    )
+def add_revocations(connection: sa.Connection, revocations: Collection[Revocation]) -> None:
+    mark_pending(connection, {revocation.resource for revocation in revocations})
+    rows = [
+        {
+            "id": it.id,
+            "kind": it.resource.kind.value,
+            "resource_id": it.resource.id,
+            "grants": json.dumps(sorted(it.grants)),
+        }
+        for it in revocations
+    ]
+    connection.execute(sa.insert(REVOCATIONS).values(renewal_time=sa.func.utc_timestamp()), rows)
 
 
 def renew_revocations(connection: sa.Connection, revocation_ids: Collection[str]) -> None:

@@ -18,6 +18,8 @@ LOG = logging.getLogger(__name__)
 REPLAY_THREAD_COUNT = 8
 # A newer entry is left to its request.
 MIN_REPLAY_AGE_S = 3
+# A placement on a stopped host stays pending, and must not delay the worker's other entries for long.
+PLACEMENT_REPLAY_TIMEOUT_S = 3
 
 
 def _list_differences(connection: sa.Connection, resource: Resource, stored: JsonObject | None) -> list[Resource]:
@@ -74,7 +76,9 @@ class Reconciler:
         self._compared_history: str | None = None
         self._next_comparison_time = 0.0
 
-    def replay_journal(self, min_age_s: int = MIN_REPLAY_AGE_S) -> int:
+    def replay_journal(
+        self, min_age_s: int = MIN_REPLAY_AGE_S, placement_timeout_s: int = PLACEMENT_REPLAY_TIMEOUT_S
+    ) -> int:
         """Returns the number of resources that could not be enforced."""
         revocations.withdraw_abandoned_revocations()
         resources = run_transaction(journal.list_pending, min_age_s)
@@ -82,7 +86,8 @@ class Reconciler:
             # During an outage this fails once, and not for each resource in turn.
             self._synchronizer.read_history(CallOptions.from_timeout(self._timeout_s))
         with ThreadPoolExecutor(REPLAY_THREAD_COUNT) as pool:
-            return list(pool.map(self._replay_resource, resources)).count(False)
+            timeouts_s = (placement_timeout_s if it.kind == Kind.PLACEMENT else self._timeout_s for it in resources)
+            return list(pool.map(self._replay_resource, resources, timeouts_s)).count(False)
 
     def wait_for_revocations(self) -> None:
         """Until a revocation is committed or withdrawn, the hosts allow less than Neutron shows."""
@@ -125,13 +130,17 @@ class Reconciler:
         LOG.info("Epochwall differs from Neutron in %d resources", difference_count)
         return difference_count
 
-    def _replay_resource(self, resource: Resource) -> bool:
-        if self._bind_port and resource.kind == Kind.PLACEMENT:
-            if run_transaction(records.read_binding, resource.id).is_pending:
-                self._bind_port(resource.id)
+    def _replay_resource(self, resource: Resource, timeout_s: int) -> bool:
         try:
-            self._synchronizer.enforce_pending(resource, CallOptions.from_timeout(self._timeout_s))
-        except EpochwallError as error:
-            LOG.warning("%s %s stays pending: %s", resource.kind, resource.id, error)
+            is_unbound = (
+                resource.kind == Kind.PLACEMENT and run_transaction(records.read_binding, resource.id).is_pending
+            )
+            if is_unbound and self._bind_port is not None:
+                self._bind_port(resource.id)
+            self._synchronizer.enforce_pending(resource, CallOptions.from_timeout(timeout_s))
+        except Exception as error:
+            # No failure may cancel the other resources.
+            is_unexpected = not isinstance(error, EpochwallError)
+            LOG.warning("%s %s stays pending: %s", resource.kind, resource.id, error, exc_info=is_unexpected)
             return False
         return True

@@ -32,7 +32,9 @@ TABLES = {Kind.POLICY: GROUPS, Kind.ADDRESS_SET: ADDRESS_GROUPS}
 
 # The key in `binding:vif_details` that marks this driver's bindings.
 VIF_DETAILS_KEY = "epochwall"
-IS_FILTERED = ~PORTS.c.device_owner.startswith(constants.DEVICE_OWNER_NETWORK_PREFIX)
+# Neutron compares it with regard to case, and the database without.
+DEVICE_OWNER = sa.func.binary(PORTS.c.device_owner, type_=sa.String)
+IS_FILTERED = ~DEVICE_OWNER.startswith(constants.DEVICE_OWNER_NETWORK_PREFIX)
 
 
 def _read_rows(connection: sa.Connection, table: sa.Table, *conditions: sa.ColumnElement[bool]) -> list[Record]:
@@ -185,7 +187,7 @@ def read_dhcp_servers(connection: sa.Connection, port: Record) -> list[str]:
         FIXED_IPS.c.subnet_id == SUBNETS.c.id,
         FIXED_IPS.c.port_id == PORTS.c.id,
         PORTS.c.network_id == port["network_id"],
-        PORTS.c.device_owner == constants.DEVICE_OWNER_DHCP,
+        DEVICE_OWNER.in_([constants.DEVICE_OWNER_DHCP]),
     )
     return sorted(connection.scalars(gateways.union(servers)))
 

@@ -32,11 +32,6 @@ def list_affected(connection: sa.Connection, revocations: Collection[Revocation]
     return resources
 
 
-def _add_revocations(connection: sa.Connection, revocations: Collection[Revocation]) -> None:
-    for revocation in revocations:
-        journal.add_revocation(connection, revocation)
-
-
 def _withdraw_revocations(connection: sa.Connection, revocations: Collection[Revocation]) -> set[Resource]:
     """Their requests can then no longer commit. Returns the resources whose grants must be written again."""
     resources = list_affected(connection, [item for item in revocations if journal.remove_revocation(connection, item)])
@@ -90,7 +85,7 @@ class HeldRevocations:
         if not self._revocations:
             threading.Thread(target=self._renew_rows, name="epochwall-revocations", daemon=True).start()
         self._revocations += revocations
-        run_transaction(_add_revocations, revocations)
+        run_transaction(journal.add_revocations, revocations)
         # A rule that is committed after this listing is written without the revoked group.
         return run_transaction(list_affected, revocations)
 

@@ -14,7 +14,9 @@ EMPTY_BODIES: dict[Kind, JsonObject] = {Kind.POLICY: {"rules": []}, Kind.ADDRESS
 
 
 def _list_pending_dependencies(connection: sa.Connection, resource: Resource) -> list[Resource]:
-    return journal.select_pending(connection, records.list_dependencies(connection, resource))
+    """Omits a policy's remote groups: it needs only their members, and two groups can name each other."""
+    dependencies = records.list_dependencies(connection, resource)
+    return journal.select_pending(connection, (item for item in dependencies if item.kind != resource.kind))
 
 
 def _prepare_write(connection: sa.Connection, resource: Resource, min_revision: int) -> tuple[int, JsonObject | None]:
@@ -32,21 +34,23 @@ class Synchronizer:
         self.client = client
         self._history: str | None = None
 
-    def enforce_pending(
-        self, resource: Resource, options: CallOptions, dependents: frozenset[Resource] = frozenset()
-    ) -> None:
+    def enforce_pending(self, resource: Resource, options: CallOptions) -> None:
         """Returns once every change that the journal has for `resource`, and for what it names, is enforced."""
-        dependents |= {resource}
+        refusal = None
+        # They come first, because they can still have grants that Neutron lacks. A refused one has lost those.
+        for dependency in run_transaction(_list_pending_dependencies, resource):
+            try:
+                self.enforce_pending(dependency, options)
+            except RefusalError as error:
+                refusal = error
         try:
-            # They come first, because they can still have grants that Neutron lacks.
-            for dependency in run_transaction(_list_pending_dependencies, resource):
-                if dependency not in dependents and run_transaction(journal.select_pending, [dependency]):
-                    self.enforce_pending(dependency, options, dependents)
             if run_transaction(journal.select_pending, [resource]):
                 self._write_resource(resource, options)
         except RefusalError:
             self._write_intersection(resource, options, must_confirm=False)
             raise
+        if refusal is not None:
+            raise refusal
 
     def enforce_removals(self, resource: Resource, options: CallOptions) -> None:
         """Returns once the hosts enforce no grant that `resource` lacks, even if the store refuses the rest of it."""

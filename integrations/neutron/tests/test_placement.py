@@ -17,6 +17,7 @@ class PlacementTests(DriverTestCase):
                 while self.read_vm(port)["host"] == "host-2":
                     self.assertEqual(self.try_update(port, fields), 503)
                 self.assertEqual(self.try_update(port, fields), 503)
+            self.assertEqual(self.send("DELETE", f"ports/{updates[0][0]['id']}", None, SHORT_TIMEOUT_PORT)[0], 503)
             self.assertEqual(self.try_sync().returncode, 1)
         for port, fields in updates:
             self.update_port(port, fields)

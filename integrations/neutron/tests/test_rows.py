@@ -13,6 +13,20 @@ from stack import (
 
 PREFIXES = [f"198.51.100.{number}/32" for number in range(1, 9)]
 EXTRA_PORT = SHORT_TIMEOUT_PORT + 2
+RULE_DELETION_SCRIPT = """
+import sys
+from neutron import manager
+from neutron.common import config
+from neutron.db.models.securitygroup import SecurityGroupRule
+from neutron_lib import context
+from neutron_lib.db import api
+
+config.register_common_config_options()
+config.init([])
+manager.init()
+with api.CONTEXT_WRITER.using(context.get_admin_context()) as session:
+    session.delete(session.get(SecurityGroupRule, sys.argv[1]))
+"""
 
 
 class RowTests(DriverTestCase):
@@ -46,6 +60,18 @@ class RowTests(DriverTestCase):
         self.assertFalse(self.is_allowed(port, 80))
         self.call("DELETE", f"ports/{port['id'].upper()}", status=204)
         self.assertIsNone(self.find_resource(f"/v1/vms/{port['id']}"))
+
+    def test_device_owner_is_compared_with_regard_to_case(self) -> None:
+        self.create_port(device_owner="Network:DHCP", fixed_ips=[{"ip_address": "10.1.0.2"}])
+        self.assertEqual(self.read_vm(self.create_port())["dhcp_servers"], ["10.1.0.1"])
+
+    def test_transaction_of_another_plugin_revokes_before_its_commit(self) -> None:
+        group = self.create_group(22)
+        port, rule_id = self.create_port(group), group["rules"][22]["id"]
+        self.cloud.run_command("python", "-c", RULE_DELETION_SCRIPT, rule_id)
+        self.call("GET", f"security-group-rules/{rule_id}", status=404)
+        self.assertFalse(self.is_allowed(port, 22))
+        self.assertEqual(run_sql("SELECT id FROM epochwall_revocations"), "")
 
     def test_deleted_binding_is_revoked_while_neutron_still_shows_it(self) -> None:
         port = self.create_port()
