@@ -33,6 +33,7 @@ define_tags! {
     TABLE_HAS_RESTORED_GUEST = 404,
     REQUIRED_TABLE = 405,
     SAVED_BOOT_REVISION = 406,
+    TABLE_FORMER_SOURCE = 407,
 
     // Revocation records, from 30.
     DEPENDENCY_RECORD = 30,
