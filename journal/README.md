@@ -20,6 +20,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Replacing a failed leader](leader-failover.md)
 - [Which voter leads](leader-placement.md)
 - [Voters that return with old disks](returning-voters.md)
+- [What proves that a disk is current and whole](disk-proofs.md)
 - [A log that lost entries, and restores](lost-history.md)
 - [The term in the revision](term-strides.md)
 - [Applying entries, and recovering from restarts](recovery-time.md)

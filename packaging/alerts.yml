@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs but does not vote, so the store tolerates one failure fewer."
+      - alert: EpochwallVoterLagging
+        expr: max by (voter) (epochwall_raft_voter_is_lagging) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Voter {{ $labels.voter }} does not store what is committed, so the store tolerates one failure fewer. Check its disk."
       - alert: EpochwallVoterWithoutLeader
         expr: epochwall_raft_has_leader == 0
         for: 2m

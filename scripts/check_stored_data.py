@@ -2,6 +2,8 @@
 """Stops a cluster of each earlier release, and starts this release on its data directories. Needs root."""
 
 import argparse
+import itertools
+import shutil
 from pathlib import Path
 
 from testbed.cluster import add_binary_option
@@ -47,12 +49,24 @@ def find_difference(actual: JsonValue, expected: JsonValue, path: str) -> str | 
     return next(filter(None, differences), None)
 
 
-def check_release(cluster: UpgradingCluster, release: str, binary: Path) -> None:
+def clear_runtime_directories(cluster: UpgradingCluster) -> None:
+    """Deletes the high-water marks, as a reboot of the store nodes does, so that the next start is a recovery."""
+    for node_id in cluster.list_ids("store"):
+        command = cluster.nodes[node_id]["command"]
+        shutil.rmtree(command[command.index("--runtime-directory") + 1])
+
+
+def check_release(cluster: UpgradingCluster, release: str, binary: Path, is_rebooted: bool) -> None:
+    if release != "0.1":
+        check_condition(len(cluster.list_ids("witness")) == 3, "the cluster lacks its three dedicated witnesses")
+        cluster.wait_for_witness_sets("store", "dedicated")
     expected = {path: cluster.call_api("GET", path) for path in write_data(cluster, release)}
     flows = TrackedFlows(cluster, VM_HOSTS)
     flows.check_replies()
     for node in reversed(cluster.nodes):
         cluster.stop_node(node)
+    if is_rebooted:
+        clear_runtime_directories(cluster)
     cluster.install_binary(binary)
     for node in cluster.nodes:
         cluster.start_node(node)
@@ -67,7 +81,9 @@ def check_release(cluster: UpgradingCluster, release: str, binary: Path) -> None
         ports = (SERVICE_PORT, REVOKED_PORT)
         verdicts = [flows.client.send_datagram(VM_HOSTS[vm], vm, INGRESS, 1024, port).verdict for port in ports]
         check_condition(verdicts == [FORWARDED, NO_MATCHING_RULE], f"{vm} gives the verdicts {verdicts}")
-    print(f"release {release}: {len(expected)} resources are unchanged, and every saved flow has survived")
+    print(
+        f"release {release}, {is_rebooted=}: {len(expected)} resources are unchanged, and every saved flow has survived"
+    )
 
 
 def main() -> None:
@@ -75,14 +91,14 @@ def main() -> None:
     add_binary_option(parser)
     parser.add_argument("--build-only", action="store_true", help="only build the earlier releases")
     arguments = parser.parse_args()
-    for release in RELEASE_COMMITS:
+    for release, is_rebooted in itertools.product(RELEASE_COMMITS, (False, True)):
         released_binary = build_released_binary(release)
         if not arguments.build_only:
             with (
                 open_testbed() as testbed,
                 start_released_cluster(testbed, released_binary, 0, SNAPSHOT_ARGUMENT) as cluster,
             ):
-                check_release(cluster, release, arguments.binary)
+                check_release(cluster, release, arguments.binary, is_rebooted)
 
 
 if __name__ == "__main__":

@@ -31,7 +31,7 @@ use crate::storage::Storage;
 use crate::types::Peer;
 use crate::{
     ConsensusConfig, MAX_ENTRY_BYTES, MAX_UNCOMMITTED_WEIGHT, Member, MembershipError, ProposeError, QuorumError,
-    StateMachine, Status, TERMS_PER_ERA, admission, elections, maintenance, status,
+    StateMachine, Status, TERMS_PER_ERA, admission, elections, lag, maintenance, status,
 };
 
 const QUEUE_CAPACITY: usize = 1 << 16;
@@ -104,6 +104,7 @@ impl<M: StateMachine> Consensus<M> {
                 vacated_addresses: Default::default(),
                 proposal_window: ProposalWindow::new(0).into(),
                 has_caught_up: false.into(),
+                is_lagging: false.into(),
                 recovery_obstacle: None.into(),
                 metrics: Metrics::new(),
                 failure,
@@ -356,6 +357,8 @@ async fn run_tasks(
     tasks.spawn(elections::run_campaign_delays(Arc::clone(node)));
     tasks.spawn(maintenance::run_leader_checks(Arc::clone(node)));
     tasks.spawn(run_read_index_requests(Arc::clone(node), read_index_requests));
+    tasks.spawn(lag::run_own_lag_checks(Arc::clone(node), read_index_sender.clone()));
+    tasks.spawn(lag::run_voter_lag_checks(Arc::clone(node)));
     tasks.spawn(run_first_read_barrier(Arc::clone(node), read_index_sender));
     tasks.spawn(run_configuration_checks(Arc::clone(node)));
     tasks.spawn(run_detached_proposals(Arc::clone(node), detached_proposals));

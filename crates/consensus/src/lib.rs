@@ -14,6 +14,7 @@ mod consensus;
 mod durability;
 mod elections;
 mod error;
+mod lag;
 mod leadership;
 mod machine;
 mod maintenance;

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use epochwall_encoding::Extension;
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::admission::{Report, VacatedAddresses};
+use crate::admission::{MarkReport, Report, VacatedAddresses};
 use crate::machine::Applier;
 use crate::membership::MembershipState;
 use crate::metrics::Metrics;
@@ -43,7 +44,7 @@ pub(crate) struct Instance {
     pub raft: Raft,
     pub cluster_id: u64,
     pub raft_id: RaftId,
-    /// While it is set, the node has no mark, does not campaign, and ignores candidates whose logs end earlier.
+    /// While it is set, the node's mark proves no id, it does not campaign, and ignores candidates whose logs end earlier.
     pub required_log_id: Mutex<Option<LogId>>,
     /// Whether the leader last reported a membership without this voter. A removed node's own log may not show that.
     pub is_excluded: AtomicBool,
@@ -99,6 +100,8 @@ pub(crate) struct Node {
     pub previewed_log_id: Option<LogId>,
     /// Set by the first read barrier of this process.
     pub has_caught_up: AtomicBool,
+    /// See [`Status::is_lagging`].
+    pub is_lagging: AtomicBool,
     /// Why the last round of admission waited for other nodes, if it did.
     pub recovery_obstacle: Mutex<Option<String>>,
     pub metrics: Metrics,
@@ -119,13 +122,6 @@ impl Node {
     pub fn is_replaying(&self, instance: &Instance) -> bool {
         !self.has_caught_up.load(Ordering::Relaxed)
             && instance.raft.data_metrics().borrow_watched().local_committed > *self.applier.last_applied.borrow()
-    }
-
-    fn get_proven_raft_id(&self) -> Option<RaftId> {
-        match self.get_instance() {
-            Some(instance) => instance.required_log_id.lock().is_none().then_some(instance.raft_id),
-            None => self.storage.proven_raft_id,
-        }
     }
 
     /// Returns `--stores` without the addresses that have left the voters since the process started.
@@ -153,16 +149,18 @@ impl Node {
     pub fn create_report(&self) -> Report {
         let (vote, last_log_id) = self.storage.log.shared.get_position();
         let quorum_age = self.get_leading_instance().and_then(|instance| instance.get_quorum_age());
+        let marks = self.storage.mark_file.get_state();
         Report {
             peer: self.own_peer.clone(),
             process_nonce: self.process_nonce,
             cluster_id: self.storage.get_cluster_id(),
             is_leader: quorum_age.is_some_and(|age| age < self.config.get_election_timeout()),
-            proven_raft_id: self.get_proven_raft_id(),
+            proven_raft_id: self.storage.get_proven_raft_id(),
             vote,
             last_log_id,
             membership: self.storage.get_membership(),
             lost_log_id: self.storage.get_lost_log_id(),
+            mark: Extension::new(MarkReport { has_mark: marks.mark.is_some(), generation: marks.generation }),
         }
     }
 }

@@ -22,6 +22,8 @@ pub struct Status {
     pub is_admitted: bool,
     /// Whether this process has applied everything that was committed at some time after its start. It stays `true`.
     pub has_caught_up: bool,
+    /// Whether this node has taken seconds to store a committed entry, as on a stalled disk or one too full for a snapshot.
+    pub is_lagging: bool,
     /// Ordered by id.
     pub members: Vec<Member>,
 }
@@ -117,6 +119,7 @@ fn compute_status(node: &Node, instance: Option<&Instance>) -> Status {
         is_leader,
         is_admitted: is_full_voter && instance.required_log_id.lock().is_none(),
         has_caught_up: node.has_caught_up.load(Ordering::Relaxed),
+        is_lagging: node.is_lagging.load(Ordering::Relaxed),
         members: list_members(node, membership),
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 use epochwall_protocol::lineage::Era;
@@ -244,6 +245,9 @@ pub(crate) struct WitnessSlots {
     /// The dedicated witnesses whose last registration has a new machine, and may be an uncommitted entry. A later leader may then
     /// have admitted another machine.
     pub provisional_ids: OrdSet<Id>,
+    /// After a restore, the machine of each witness in the source, until the witness registers on another. A recovery admits it to a
+    /// vacant slot: had lost entries registered another machine, that one would have replaced it for good.
+    pub source_machines: Extension<OrdMap<Id, MachineId>, { tags::SOURCE_MACHINES }>,
 }
 
 /// What an admission depends on besides the slots.
@@ -258,7 +262,23 @@ impl WitnessSlots {
     /// Returns the slots of a restore, whose operator attests that every witness is stopped.
     pub fn start_history(&self) -> Self {
         let state = self.state.get_slots().cloned().map_or(SlotState::Open, SlotState::Fixed);
-        Self { state, ..Self::default() }
+        Self { state, source_machines: self.source_machines.clone(), ..Self::default() }
+    }
+
+    /// Returns the last machine of each witness, unless an operator has released it.
+    pub fn list_machines(&self) -> OrdMap<Id, MachineId> {
+        let mut machines = self.source_machines.0.clone().unwrap_or_default();
+        for (id, occupant) in &self.occupants {
+            match occupant.machine.filter(|_| occupant.released_in.is_none()) {
+                Some(machine) => machines.insert(id.clone(), machine),
+                None => machines.remove(id),
+            };
+        }
+        machines
+    }
+
+    fn is_source_machine(&self, id: &Id, machine: Option<MachineId>) -> bool {
+        machine.is_some_and(|machine| self.source_machines.iter().any(|machines| machines.get(id) == Some(&machine)))
     }
 
     /// Returns the address of the slot of `id`, or else that at which one of `sets` lists the dedicated witness.
@@ -302,6 +322,7 @@ impl WitnessSlots {
             }
             _ if succession != Succession::Unproven => Ok(succession),
             Some(Occupant { machine: Some(_), .. }) => Err(WitnessRefusal::OtherMachine(id)),
+            _ if self.is_source_machine(&id, machine) => Ok(succession),
             _ if context.may_lack_registration => Err(WitnessRefusal::UnknownInRecovery(id)),
             _ => Ok(succession),
         }
@@ -318,6 +339,9 @@ impl WitnessSlots {
     ) {
         let Member { id, address, .. } = member;
         self.uncertain_ids.remove(id);
+        if !self.is_source_machine(id, machine) {
+            self.source_machines.iter_mut().for_each(|machines| _ = machines.remove(id));
+        }
         // The leader has applied the registration that a process on the same machine replaces.
         match kind == SetKind::Dedicated && machine.is_some() && succession != Succession::SameMachine {
             true => self.provisional_ids.insert(id.clone()),
@@ -353,6 +377,7 @@ impl WitnessSlots {
     /// Lets any machine take over the slot of `id` during `era`.
     pub fn release_slot(&mut self, id: &Id, era: Era, sets: &[WitnessSet]) {
         let Some(address) = self.find_expected_address(id, sets).map(str::to_owned) else { return };
+        self.source_machines.iter_mut().for_each(|machines| _ = machines.remove(id));
         let vacant = Occupant { address, former_addresses: Vec::new(), machine: None, released_in: None };
         self.occupants.entry(id.clone()).or_insert(vacant).released_in = Some(era);
     }

@@ -152,6 +152,11 @@ impl Lineage {
         self.era
     }
 
+    /// Returns whether the history has committed no entry. It then replaces no other.
+    pub fn is_unused(&self) -> bool {
+        self.is_unused && self.ends.terms.is_empty()
+    }
+
     /// Returns the revision after the previous era's last. A stride can put this era's first entry beyond it.
     pub fn get_first_revision(&self) -> Revision {
         self.ends.revisions.last().map_or(Revision::ZERO, |&(_, last)| last + 1)

@@ -1,7 +1,8 @@
 //! The streamed form of the tables, used for Raft snapshots, relay replicas and backups.
 //!
 //! Layout: the magic bytes, a little-endian `u32` format version, then records. Each record is a `u32` length, a `u32`
-//! CRC-32 and a postcard-encoded [`Record`]. The last record is `End`, so truncation is detected.
+//! CRC-32 and a postcard-encoded [`Record`]. The last record is `End`, so truncation is detected. From feature level 5, a
+//! trailer in the same framing follows it, with the number of records and a CRC-32 of their checksums. Older readers stop at `End`.
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use epochwall_address_set::AddressSet;
 use epochwall_policy::Id;
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel};
+use epochwall_protocol::feature_level::{FEATURE_LEVEL, FeatureLevel, LEVEL_5};
 use epochwall_protocol::{HostIndex, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +91,8 @@ pub enum SnapshotError {
     UnsupportedLevel(FeatureLevel),
     #[error("record {0} of the snapshot is damaged")]
     Damaged(u64),
+    #[error("the snapshot's {0} records are not those that were written; some are missing, repeated or out of order")]
+    Incomplete(u64),
     #[error("the snapshot is truncated or unreadable: {0}")]
     Unreadable(#[from] io::Error),
 }
@@ -142,13 +145,14 @@ impl Tables {
             .chain(self.shared_sets.iter().cloned().map(Record::SharedSet))
             .chain(self.sources.records.iter().map(|(resource, &record)| Record::Source(resource.clone(), record)))
             .chain([Record::End]);
-        let mut buffer = Vec::new();
+        let (mut buffer, mut trailer) = (Vec::new(), Trailer::default());
         for record in records {
             buffer.clear();
             epochwall_encoding::encode_into(&record, &mut buffer);
-            writer.write_all(&u32::try_from(buffer.len()).map_err(io::Error::other)?.to_le_bytes())?;
-            writer.write_all(&crc32fast::hash(&buffer).to_le_bytes())?;
-            writer.write_all(&buffer)?;
+            trailer.add_record(write_record(&mut writer, &buffer)?);
+        }
+        if self.feature_level >= LEVEL_5 {
+            write_record(&mut writer, &trailer.encode())?;
         }
         writer.flush()
     }
@@ -164,9 +168,10 @@ impl Tables {
             version => return Err(SnapshotError::UnsupportedVersion(version)),
         };
         let create_batch = |first_index| Batch { is_released, first_index, bytes: Vec::new(), ranges: Vec::new() };
-        let mut header = create_batch(0);
+        let (mut header, mut trailer) = (create_batch(0), Trailer::default());
         // The level follows the header's variant index. The fields after it may be unknown to this release.
-        if let Ok((0, level)) = postcard::from_bytes::<(u8, FeatureLevel)>(header.read_record(&mut reader)?)
+        if let Ok((0, level)) =
+            postcard::from_bytes::<(u8, FeatureLevel)>(header.read_record(&mut reader, &mut trailer)?)
             && !is_released
             && level > FEATURE_LEVEL
         {
@@ -179,7 +184,7 @@ impl Tables {
             let mut decoders = VecDeque::new();
             let join_decoder = |decoder: ScopedJoinHandle<_>| decoder.join().expect("decoding does not panic");
             let mut batch = create_batch(1);
-            while batch.read_record(&mut reader)? != END_RECORD {
+            while batch.read_record(&mut reader, &mut trailer)? != END_RECORD {
                 if batch.bytes.len() >= BATCH_BYTES {
                     let oldest = (decoders.len() == DECODER_THREAD_COUNT).then(|| decoders.pop_front()).flatten();
                     let decoded = oldest.map(join_decoder);
@@ -192,6 +197,12 @@ impl Tables {
             let last = batch.decode_records();
             decoders.into_iter().map(join_decoder).chain([last]).try_for_each(|records| tables.insert_records(records))
         })?;
+        let (record_count, expected) = (trailer.record_count, trailer.encode());
+        if tables.feature_level >= LEVEL_5
+            && create_batch(record_count).read_record(&mut reader, &mut trailer)? != expected
+        {
+            return Err(SnapshotError::Incomplete(record_count));
+        }
         Ok(*tables)
     }
 
@@ -244,6 +255,33 @@ impl Tables {
     }
 }
 
+/// Describes the records so far.
+#[derive(Default)]
+struct Trailer {
+    record_count: u64,
+    checksums: crc32fast::Hasher,
+}
+
+impl Trailer {
+    fn add_record(&mut self, checksum: u32) {
+        self.record_count += 1;
+        self.checksums.update(&checksum.to_le_bytes());
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        [&self.record_count.to_le_bytes()[..], &self.checksums.clone().finalize().to_le_bytes()].concat()
+    }
+}
+
+/// Returns the checksum of `bytes`.
+fn write_record(writer: &mut impl Write, bytes: &[u8]) -> io::Result<u32> {
+    let checksum = crc32fast::hash(bytes);
+    writer.write_all(&u32::try_from(bytes.len()).map_err(io::Error::other)?.to_le_bytes())?;
+    writer.write_all(&checksum.to_le_bytes())?;
+    writer.write_all(bytes)?;
+    Ok(checksum)
+}
+
 /// Consecutive records whose checksums are verified.
 struct Batch {
     /// Whether the records have the encoding of version 2.
@@ -259,7 +297,7 @@ impl Batch {
     }
 
     /// Appends the next record, and returns its bytes.
-    fn read_record(&mut self, reader: &mut impl Read) -> Result<&[u8], SnapshotError> {
+    fn read_record(&mut self, reader: &mut impl Read, trailer: &mut Trailer) -> Result<&[u8], SnapshotError> {
         let length = u64::from(u32::from_le_bytes(read_array(reader)?));
         let checksum = u32::from_le_bytes(read_array(reader)?);
         let start = self.bytes.len();
@@ -270,6 +308,7 @@ impl Batch {
         if crc32fast::hash(&self.bytes[start..]) != checksum {
             return Err(SnapshotError::Damaged(self.get_next_index()));
         }
+        trailer.add_record(checksum);
         self.ranges.push(start..self.bytes.len());
         Ok(&self.bytes[start..])
     }

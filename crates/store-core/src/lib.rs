@@ -62,9 +62,10 @@ pub struct Replica {
 
 impl Replica {
     /// Returns `None` until the first entry of `raft_era` is applied. The entries before it may have been committed only by the
-    /// recovery, so a witness must not take them for part of a verified log, which has every floor.
+    /// recovery, so a witness must not take them for part of a verified log, which has every floor. And a witness leaves its
+    /// history for any later one, so it must not learn of one that may never get a leader.
     fn find_witness_table(&self, raft_era: Era) -> Option<&LeaseTable> {
-        (self.lineage.get_era() >= raft_era).then_some(&self.state.leases)
+        (self.lineage.get_era() >= raft_era && !self.lineage.is_unused()).then_some(&self.state.leases)
     }
 }
 

@@ -11,6 +11,7 @@ use az::SaturatingAs;
 use epochwall_consensus::{CommittedEntry, LogChoice, StateMachine, choose_stopped_node};
 use epochwall_lease::LeaseCommand;
 use epochwall_policy::Id;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::lineage::{Continuity, Proof, choose_later_history};
 use epochwall_protocol::messages::{SetId, SetKind, SetStatus};
 use epochwall_protocol::{HistoryId, Revision, Term, Time};
@@ -60,7 +61,11 @@ pub fn restore_tables(tables: Tables, options: &RestoreOptions) -> anyhow::Resul
     );
     check_nodes_stopped(&tables, options)?;
     let history = choose_history_id(&tables, read_unix_time_us());
+    let source_leases = tables.leases.clone();
     let mut tables = State::from(tables).start_history(history);
+    if tables.feature_level >= LEVEL_5 {
+        tables.leases.inherit_machines(&source_leases);
+    }
     tables.leases.set_max_lease(max_lease);
     if let Some(lease) = options.lease {
         tables.leases.apply(Revision(history), &LeaseCommand::SetLease(lease));

@@ -168,13 +168,14 @@ impl Store {
         &self.0.id
     }
 
-    /// Returns whether this node is admitted, has replayed its log, knows a leader, has a state that is not stopped,
+    /// Returns whether this node is admitted, has replayed its log, stores what is committed, knows a leader, has a state that is not stopped,
     /// and has a certificate that has not expired.
     pub fn is_ready(&self) -> bool {
         let status = self.0.consensus.watch_status().borrow().clone();
         let is_stopped = self.read_state(|state| matches!(state.lineage.continuity, Continuity::Stopped(_)));
         status.is_admitted
             && status.has_caught_up
+            && !status.is_lagging
             && status.leader.is_some()
             && is_stopped == Some(false)
             && !self.has_undecodable_entry()

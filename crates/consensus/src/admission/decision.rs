@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use epochwall_encoding::{Extension, tags};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,15 @@ pub struct Report {
     pub membership: Option<Membership>,
     /// The newest entry that the node is known to have synchronized and lost.
     pub lost_log_id: Option<LogId>,
+    /// `None` from release 0.4.
+    pub mark: Extension<MarkReport, { tags::MARK_REPORT }>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MarkReport {
+    /// Unlike [`Report::proven_raft_id`], this includes the mark of a node that has yet to reach its required log id.
+    pub has_mark: bool,
+    pub generation: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -75,6 +85,14 @@ pub enum WaitReason {
          the voters' current disks, or restore a backup"
     )]
     UnprovenFirstStart(Id),
+    #[error(
+        "this node's history has never run, and the stores at {} belong to another cluster. If `store init` was repeated by \
+         mistake, stop this node and empty its data directory. Otherwise stop those stores, or delete them from --stores",
+        .0.join(", ")
+    )]
+    ForeignPeers(Vec<String>),
+    #[error("there is no leader; a majority of the voters must run and reach each other")]
+    UnconfirmedMark,
     #[error("this node is not a voter, and stays idle until an operator adds it")]
     NotVoter,
     #[error("there is no leader, and the voters' votes or logs are still changing")]
@@ -91,6 +109,30 @@ pub fn find_cluster_id(reports: &[Report]) -> Result<u64, WaitReason> {
         (Some(cluster_id), 1) => Ok(*cluster_id),
         _ => Err(WaitReason::SeveralClusters(cluster_ids)),
     }
+}
+
+pub fn find_newest_generation(reports: &[Report]) -> u64 {
+    reports.iter().filter_map(|report| Some(report.mark.0?.generation)).max().unwrap_or(0)
+}
+
+/// Returns whether one of `reports` would have the generation of any recovery that has resumed a Raft id on another disk.
+///
+/// That recovery has raised the generation of every voter, and a node without a mark may have forgotten it.
+pub fn covers_every_recovery<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> bool {
+    let has_mark = |report: &Report| report.mark.map_or(report.proven_raft_id.is_some(), |mark| mark.has_mark);
+    reports.clone().any(|report| report.is_leader) || includes_majority(reports, has_mark)
+}
+
+/// Returns whether the reports that `is_counted` accepts are from a majority of the voters in any reported membership.
+pub fn includes_majority<'a>(
+    reports: impl Iterator<Item = &'a Report> + Clone,
+    is_counted: impl Fn(&Report) -> bool,
+) -> bool {
+    let names = BTreeSet::from_iter(reports.clone().filter(|it| is_counted(it)).map(|report| &report.peer.name));
+    reports.filter_map(|report| report.membership.as_ref()).any(|membership| {
+        let has_name = |raft_id| membership.get_node(&raft_id).is_some_and(|peer| names.contains(&peer.name));
+        membership.get_joint_config().iter().all(|voters| is_majority(voters, has_name))
+    })
 }
 
 /// `reports` includes this node's own, and none from another cluster. `silent_addresses` maps the configured peers
@@ -129,7 +171,9 @@ pub fn decide_admission(
     }
     let Some((winner, membership)) = winner else { return Decision::Wait(WaitReason::NoCluster) };
     // Every committed entry is on a majority, so it survives if another majority has provably lost nothing.
-    let is_proven = |raft_id| reports.iter().any(|report| report.proven_raft_id == Some(raft_id));
+    let generation = find_newest_generation(reports);
+    let is_current = |report: &&Report| report.mark.is_none_or(|mark| mark.generation == generation);
+    let is_proven = |raft_id| reports.iter().filter(is_current).any(|report| report.proven_raft_id == Some(raft_id));
     let has_proven_majority = membership.get_joint_config().iter().all(|voters| is_majority(voters, is_proven));
     // Otherwise every surviving log may predate an added voter, which only `--stores` names. A new cluster of several
     // voters may list nodes that do not exist yet.

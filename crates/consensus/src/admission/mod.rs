@@ -1,8 +1,10 @@
 //! Admission of a starting node. An old disk looks like a good one, so the node takes one of three paths:
 //!
-//! 1. The high-water mark proves that the disk has lost nothing: it resumes its Raft id.
+//! 1. The high-water mark proves that the disk has lost nothing, and a leader or a majority with marks knows no later
+//!    generation than the mark's: it resumes its Raft id.
 //! 2. There is a leader: it takes a new Raft id, and the leader replaces the old one by a membership change.
-//! 3. There is no leader and every voter answers: it resumes its voter id with the highest vote, and supports only
+//! 3. There is no leader and every voter answers: it raises their generation, which voids the mark of any other disk of its
+//!    own. It then resumes its voter id with the highest vote, and supports only
 //!    candidates whose logs are as advanced as the most advanced one. If a majority lacks marks, it starts a new era
 //!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)), once every address in any node's `--stores` answers too. Otherwise
 //!    that majority first gets time to elect a leader. A log without entries needs the proof of its first start.
@@ -20,8 +22,11 @@ use anyhow::bail;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::decision::Report;
-use self::decision::{Decision, Recovery, WaitReason, decide_admission, find_cluster_id};
+use self::decision::{
+    Decision, Recovery, WaitReason, covers_every_recovery, decide_admission, find_cluster_id, find_newest_generation,
+    includes_majority,
+};
+pub(crate) use self::decision::{MarkReport, Report};
 use self::peer_query::{Answers, PeerQuery};
 use crate::network::{ClientFactory, Request};
 use crate::node::{Instance, Node};
@@ -46,9 +51,8 @@ pub(crate) struct VacatedAddresses {
 
 /// Admits the node, and repeats that whenever it loses its leader or its membership.
 pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
-    if let Some((cluster_id, raft_id)) = node.storage.get_cluster_id().zip(node.storage.proven_raft_id) {
-        tracing::info!(raft_id, "the high-water mark proves that the disk is current");
-        start_instance(&node, cluster_id, raft_id, None).await?;
+    if let Some(mark) = node.storage.mark_file.get_state().mark {
+        node.storage.snapshots.cluster_id.get_or_init(|| mark.cluster_id);
     }
     let mut admission =
         AdmissionTask { node, peer_query: PeerQuery::default(), previous_reports: Vec::new(), election_deadline: None };
@@ -56,6 +60,11 @@ pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
     loop {
         admission.finish_recovery().await?;
         if admission.is_established_voter() {
+            if !admission.previous_reports.is_empty() {
+                // An operator may have confirmed the first start while the log's writer was already running.
+                let node = Arc::clone(&admission.node);
+                tokio::task::spawn_blocking(move || node.storage.first_start_proof.consume()).await??;
+            }
             admission.peer_query = PeerQuery::default();
             admission.previous_reports.clear();
             admission.election_deadline = None;
@@ -105,13 +114,28 @@ impl AdmissionTask {
 
     async fn run_round(&mut self) -> anyhow::Result<Option<WaitReason>> {
         let node = Arc::clone(&self.node);
-        let Answers { reports, silent_addresses, is_first_start } = self.peer_query.collect_reports(&node).await;
+        let Answers { reports, silent_addresses, is_first_start, foreign_addresses } =
+            self.peer_query.collect_reports(&node).await;
         let cluster_id = match find_cluster_id(&reports) {
             Ok(cluster_id) => cluster_id,
             Err(reason) => return Ok(Some(reason)),
         };
+        let mark_file = &node.storage.mark_file;
+        mark_file.raise_generation(find_newest_generation(&reports))?;
+        if mark_file.get_state().is_unconfirmed {
+            if covers_every_recovery(reports.iter()) {
+                if let Some(mark) = mark_file.confirm_mark() {
+                    tracing::info!(mark.raft_id, "the high-water mark proves that the disk is current");
+                    start_instance(&node, cluster_id, mark.raft_id, mark.required_log_id).await?;
+                }
+                return Ok(None);
+            } else if !includes_majority(reports.iter(), |_| true) {
+                *node.recovery_obstacle.lock() = Some(WaitReason::UnconfirmedMark.to_string());
+                return Ok(Some(WaitReason::UnconfirmedMark));
+            }
+        }
         let awaits_election = self.election_deadline.is_none_or(|deadline| Instant::now() < deadline);
-        let decision = decide_admission(
+        let mut decision = decide_admission(
             &node.own_peer.name,
             &reports,
             &self.previous_reports,
@@ -119,6 +143,13 @@ impl AdmissionTask {
             is_first_start,
             awaits_election,
         );
+        // The relays and witnesses of that cluster would follow this later history.
+        if matches!(&decision, Decision::Recover(it) if it.required_log_id.is_some_and(|log_id| log_id.index == 0))
+            && node.get_instance().is_none()
+            && !foreign_addresses.is_empty()
+        {
+            decision = Decision::Wait(WaitReason::ForeignPeers(foreign_addresses));
+        }
         if decision == Decision::Wait(WaitReason::Election) {
             self.election_deadline.get_or_insert(Instant::now() + ELECTION_WAIT);
         }
@@ -126,6 +157,7 @@ impl AdmissionTask {
             Decision::Wait(
                 reason @ (WaitReason::MissingVoters { .. }
                 | WaitReason::MissingPeers(_)
+                | WaitReason::ForeignPeers(_)
                 | WaitReason::UnprovenFirstStart(_)),
             ) => Some(reason.to_string()),
             _ => None,
@@ -146,6 +178,9 @@ impl AdmissionTask {
                         era,
                         voters: self.previous_reports.iter().filter_map(find_vacated_address).collect(),
                     };
+                    if !self.raise_generations(cluster_id, recovery.vote.leader_id.term).await? {
+                        return Ok(Some(WaitReason::ChangingReports));
+                    }
                 }
                 self.recover(cluster_id, recovery).await?;
             }
@@ -177,12 +212,30 @@ impl AdmissionTask {
         let outcome = if leader.name == node.own_peer.name {
             node.handle_join(raft_id, node.own_peer.clone()).await.map_err(Into::into)
         } else {
-            self.peer_query.call_leader(node, leader, &request).await
+            self.peer_query.call_store(node, leader, &request).await
         };
         if let Err(error) = outcome {
             tracing::debug!(leader = %leader.name, "the join request failed and will be repeated: {error:#}");
         }
         Ok(())
+    }
+
+    /// Returns whether every node of the last round has the new generation. Marks do not survive a power loss, so the generation
+    /// is at least `term`, which exceeds the generations of the earlier eras.
+    async fn raise_generations(&mut self, cluster_id: u64, term: u64) -> anyhow::Result<bool> {
+        let node = &self.node;
+        let generation = term.max(find_newest_generation(&self.previous_reports) + 1);
+        let request = Request::RaiseGeneration { cluster_id, generation };
+        for Report { peer, .. } in self.previous_reports.iter().filter(|report| report.mark.is_some()) {
+            if peer.name != node.own_peer.name
+                && let Err(error) = self.peer_query.call_store(node, peer, &request).await
+            {
+                tracing::warn!(store = %peer.name, "cannot announce the recovery, which will be repeated: {error:#}");
+                return Ok(false);
+            }
+        }
+        node.storage.mark_file.raise_generation(generation)?;
+        Ok(true)
     }
 
     async fn recover(&self, cluster_id: u64, recovery: Recovery) -> anyhow::Result<()> {
@@ -250,16 +303,18 @@ async fn start_instance(
         replication,
         suspected_since: Default::default(),
     });
-    if required_log_id.is_none() {
-        enable_instance(node, &instance).await?;
+    match required_log_id {
+        // With this mark, a restart continues the recovery. Another one would start an era.
+        Some(_) => node.storage.log.set_mark_owner(Some((cluster_id, raft_id, required_log_id))).await?,
+        None => enable_instance(node, &instance).await?,
     }
     node.instance.send_replace(Some(instance));
     Ok(())
 }
 
-/// Creates the mark and allows elections, for an id whose every promise the disk now covers.
+/// Makes the mark a proof and allows elections, for an id whose every promise the disk now covers.
 async fn enable_instance(node: &Node, instance: &Instance) -> anyhow::Result<()> {
-    node.storage.log.set_mark_owner(Some((instance.cluster_id, instance.raft_id))).await?;
+    node.storage.log.set_mark_owner(Some((instance.cluster_id, instance.raft_id, None))).await?;
     *instance.required_log_id.lock() = None;
     let is_sole_voter = |membership: &_| is_voter(membership, instance.raft_id) && membership.voter_ids().count() == 1;
     if node.storage.get_membership().as_ref().is_some_and(is_sole_voter) {

@@ -7,9 +7,10 @@ use epochwall_policy::Id;
 use epochwall_transport::Link;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Report;
+use super::decision::covers_every_recovery;
+use super::{POLL_INTERVAL, Report};
 use crate::network::{Description, Request, call_peer};
 use crate::node::Node;
 use crate::types::Peer;
@@ -23,6 +24,8 @@ pub struct Answers {
     pub silent_addresses: BTreeMap<String, Id>,
     /// A reporting node has [`Description::is_first_start`].
     pub is_first_start: bool,
+    /// The addresses at which a store of another cluster answered.
+    pub foreign_addresses: Vec<String>,
 }
 
 #[derive(Default)]
@@ -35,7 +38,8 @@ pub struct PeerQuery {
 }
 
 impl PeerQuery {
-    /// Waits for every store's answer or timeout, or for the first answer from a leader.
+    /// Waits for every store's answer or timeout, or for the first answer from a leader. A node with an unconfirmed mark waits
+    /// only briefly once a majority with marks has answered.
     pub async fn collect_reports(&mut self, node: &Node) -> Answers {
         let own_report = node.create_report();
         let request = Request::Report { cluster_id: own_report.cluster_id, sender: node.own_peer.clone() };
@@ -49,21 +53,34 @@ impl PeerQuery {
         let (mut has_leader, mut is_first_start) = (own_report.is_leader, node.storage.first_start_proof.is_valid());
         let mut reports = BTreeMap::from([(node.own_peer.name.clone(), own_report)]);
 
-        let mut calls = FuturesUnordered::new();
-        for address in addresses {
-            let (link, request) = (self.links.remove(&address), &request);
-            calls.push(async move {
-                let mut link = match link {
-                    Some(link) => link,
-                    None => node.connector.connect_to_address(&address, None).await?,
-                };
-                let description: Description = call_peer(&mut link, &Request::Describe).await?;
-                let report: Option<Report> = call_peer(&mut link, request).await?;
-                anyhow::Ok((address, link, description, report))
-            });
-        }
-        while !has_leader && let Some(outcome) = calls.next().await {
-            let Ok((address, link, description, report)) = outcome else { continue };
+        let request = &request;
+        let query_address = |address: String, link: Option<Link>, is_retry: bool| async move {
+            if is_retry {
+                sleep(POLL_INTERVAL).await;
+            }
+            let outcome = query_peer(node, &address, link, request).await;
+            (address, outcome)
+        };
+        let start_query = |address: &String| query_address(address.clone(), self.links.remove(address), false);
+        let mut calls: FuturesUnordered<_> = addresses.iter().map(start_query).collect();
+        let is_mark_unconfirmed = node.storage.mark_file.get_state().is_unconfirmed;
+        let (mut pending_addresses, mut foreign_addresses, mut deadline) = (addresses, Vec::new(), None);
+        while !has_leader && !pending_addresses.is_empty() {
+            if is_mark_unconfirmed && covers_every_recovery(reports.values()) {
+                // If that majority consists of old disks, only a further answer can show it.
+                deadline.get_or_insert(Instant::now() + node.config.get_election_timeout());
+            }
+            let next_call = match deadline {
+                Some(deadline) => timeout_at(deadline, calls.next()).await.ok().flatten(),
+                None => calls.next().await,
+            };
+            let Some((address, outcome)) = next_call else { break };
+            pending_addresses.remove(&address);
+            let Ok((link, description, report)) = outcome else {
+                // A voter that is just starting should not have to wait for the timeout of a dead machine.
+                calls.extend(is_mark_unconfirmed.then(|| query_address(address, None, true)));
+                continue;
+            };
             let Description { awaited_addresses: configured_addresses, is_first_start: is_peer_new, .. } = description;
             answered_addresses.insert(address.clone());
             match report.filter(|report| report.peer.name == link.peer.id) {
@@ -80,25 +97,27 @@ impl PeerQuery {
                     }
                     reports.entry(report.peer.name.clone()).or_insert(report);
                 }
-                None if self.last_foreign_warning.is_none_or(|time| time.elapsed() >= FOREIGN_WARNING_INTERVAL) => {
-                    self.last_foreign_warning = Some(Instant::now());
-                    tracing::warn!(store = %link.peer.id, address, "the store belongs to another cluster");
+                None => {
+                    foreign_addresses.push(address.clone());
+                    if self.last_foreign_warning.is_none_or(|time| time.elapsed() >= FOREIGN_WARNING_INTERVAL) {
+                        self.last_foreign_warning = Some(Instant::now());
+                        tracing::warn!(store = %link.peer.id, address, "the store belongs to another cluster");
+                    }
                 }
-                None => {}
             }
             self.links.insert(address, link);
         }
         silent_addresses.retain(|address, _| !answered_addresses.contains(address));
-        Answers { reports: reports.into_values().collect(), silent_addresses, is_first_start }
+        Answers { reports: reports.into_values().collect(), silent_addresses, is_first_start, foreign_addresses }
     }
 
     /// Sends a request whose reply is `()`.
-    pub async fn call_leader(&mut self, node: &Node, leader: &Peer, request: &Request) -> anyhow::Result<()> {
-        let Some(mut link) = self.links.remove(&leader.address) else {
-            return call_peer(&mut node.connector.connect_to_peer(leader).await?, request).await;
+    pub async fn call_store(&mut self, node: &Node, peer: &Peer, request: &Request) -> anyhow::Result<()> {
+        let Some(mut link) = self.links.remove(&peer.address).filter(|link| link.peer.id == peer.name) else {
+            return call_peer(&mut node.connector.connect_to_peer(peer).await?, request).await;
         };
         call_peer::<()>(&mut link, request).await?;
-        self.links.insert(leader.address.clone(), link);
+        self.links.insert(peer.address.clone(), link);
         Ok(())
     }
 
@@ -106,4 +125,19 @@ impl PeerQuery {
         let members = report.membership.iter().flat_map(|membership| membership.nodes());
         self.learned_addresses.extend(members.map(|(_, peer)| peer.address.clone()));
     }
+}
+
+async fn query_peer(
+    node: &Node,
+    address: &str,
+    link: Option<Link>,
+    request: &Request,
+) -> anyhow::Result<(Link, Description, Option<Report>)> {
+    let mut link = match link {
+        Some(link) => link,
+        None => node.connector.connect_to_address(address, None).await?,
+    };
+    let description = call_peer(&mut link, &Request::Describe).await?;
+    let report = call_peer(&mut link, request).await?;
+    Ok((link, description, report))
 }

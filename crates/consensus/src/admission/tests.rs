@@ -24,6 +24,7 @@ fn create_report(number: u64, (term, index): (u64, u64), configs: &[&[RaftId]]) 
         last_log_id: Some(create_log_id(term, index)),
         membership: Some(Membership::new(configs, nodes).unwrap()),
         lost_log_id: None,
+        mark: Default::default(),
     }
 }
 

@@ -54,6 +54,8 @@ pub(crate) enum Request {
     CheckRevocations { cluster_id: u64, serials: Vec<String>, log_id: Option<LogId> },
     /// Answered with whether the log has `log_id`, and if so only once that is durable.
     SynchronizeEntry { cluster_id: u64, log_id: LogId },
+    /// Answered with `()` once the receiver has no mark of an earlier generation. Only for a node that reports its generation.
+    RaiseGeneration { cluster_id: u64, generation: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

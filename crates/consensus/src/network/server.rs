@@ -52,6 +52,13 @@ async fn serve_requests(node: &Arc<Node>, mut link: Link) -> anyhow::Result<()> 
                 check_cluster_id(node, cluster_id)?;
                 link.sender.send(&node.synchronize_entry(log_id).await);
             }
+            Request::RaiseGeneration { cluster_id, generation } => {
+                // A node with an empty disk may not know its cluster yet.
+                if node.storage.get_cluster_id().is_some() {
+                    check_cluster_id(node, cluster_id)?;
+                }
+                link.sender.send(&node.storage.mark_file.raise_generation(generation)?);
+            }
             Request::FeatureLevel => link.sender.send(&node.feature_level),
             Request::Raft { cluster_id, target, request } => {
                 check_cluster_id(node, cluster_id)?;

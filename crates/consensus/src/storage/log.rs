@@ -228,7 +228,7 @@ impl Log {
         self.execute_operation(Operation::RecordSnapshot(last_log_id)).await
     }
 
-    pub async fn set_mark_owner(&self, owner: Option<(u64, RaftId)>) -> io::Result<()> {
+    pub async fn set_mark_owner(&self, owner: Option<(u64, RaftId, Option<LogId>)>) -> io::Result<()> {
         self.execute_operation(Operation::SetMarkOwner(owner)).await
     }
 

@@ -1,5 +1,6 @@
 //! The data directory: one snapshot, and log segments for the entries after it.
 
+mod completeness;
 mod file;
 mod first_start;
 mod log;
@@ -87,7 +88,6 @@ enum WriterState {
     Unstarted {
         replay: Box<Replay>,
         has_damaged_snapshot: bool,
-        mark_file: MarkFile,
         queue: mpsc::Receiver<Request>,
     },
     Running(JoinHandle<()>),
@@ -98,8 +98,7 @@ pub(crate) struct Storage {
     directory: PathBuf,
     pub log: Log,
     pub snapshots: Arc<SnapshotStore>,
-    /// The id for which the mark proves that the disk has lost nothing.
-    pub proven_raft_id: Option<RaftId>,
+    pub mark_file: Arc<MarkFile>,
     pub first_start_proof: FirstStartProof,
     /// The mark that the node found, if the disk is older.
     newer_mark: Option<HighWaterMark>,
@@ -118,7 +117,7 @@ impl Storage {
                 fs::remove_file(path)?;
             }
         }
-        let mut mark_file = MarkFile::open(config.runtime_directory.as_deref(), &directory, name)?;
+        let mark_file = Arc::new(MarkFile::open(config.runtime_directory.as_deref(), &directory, name)?);
         let DiskContents { snapshot, snapshot_damage, mut replay } = DiskContents::read(&directory)?;
         node_id::record_node_id(&directory, name);
 
@@ -133,14 +132,14 @@ impl Storage {
         };
         let (log, queue) = Log::new(vote, snapshot_log_id, std::mem::take(&mut replay.entries), failure)?;
 
-        let mark = mark_file.read()?;
         let is_covered = |mark: &HighWaterMark| {
-            snapshot.as_ref().is_some_and(|snapshot| snapshot.cluster_id == mark.cluster_id)
+            // A node that is waiting for its first snapshot has only a vote.
+            let has_only_vote = mark.vote.is_some() && mark.last_log_id.is_none();
+            snapshot.as_ref().map_or(has_only_vote, |snapshot| snapshot.cluster_id == mark.cluster_id)
                 && replay.vote >= mark.vote
                 && mark.last_log_id.is_none_or(|log_id| log.contains(log_id))
         };
-        let proven_raft_id = mark.filter(is_covered).map(|mark| mark.raft_id);
-        let newer_mark = mark.filter(|_| proven_raft_id.is_none());
+        let newer_mark = mark_file.load_mark(is_covered)?;
         if let Some(mark) = newer_mark {
             tracing::warn!(?mark, ?vote, ?last_log_id, "the disk is older than the high-water mark");
         }
@@ -150,13 +149,12 @@ impl Storage {
             snapshots: Arc::new(SnapshotStore::new(&directory, snapshot)),
             directory,
             log,
-            proven_raft_id,
+            mark_file,
             newer_mark,
             lost_log_id: replay.lost_log_id,
             writer: Mutex::new(WriterState::Unstarted {
                 replay: Box::new(replay),
                 has_damaged_snapshot: snapshot_damage.is_some(),
-                mark_file,
                 queue,
             }),
             lock: Mutex::new(Some(lock)),
@@ -165,6 +163,11 @@ impl Storage {
 
     pub fn get_cluster_id(&self) -> Option<u64> {
         self.snapshots.cluster_id.get().copied()
+    }
+
+    /// The id for which the mark proves that the disk has lost nothing.
+    pub fn get_proven_raft_id(&self) -> Option<RaftId> {
+        self.mark_file.get_state().mark.filter(|mark| mark.required_log_id.is_none()).map(|mark| mark.raft_id)
     }
 
     /// The newest entry that this node is known to have synchronized and lost.
@@ -188,14 +191,14 @@ impl Storage {
     pub fn start_writer(&self) -> io::Result<()> {
         let mut state = self.writer.lock();
         *state = match std::mem::replace(&mut *state, WriterState::Closed) {
-            WriterState::Unstarted { replay, has_damaged_snapshot, mark_file, queue } => {
+            WriterState::Unstarted { replay, has_damaged_snapshot, queue } => {
                 self.first_start_proof.consume()?;
                 if has_damaged_snapshot {
                     let path = self.directory.join(SNAPSHOT_NAME);
                     fs::rename(&path, path.with_extension("damaged"))?;
                 }
-                let writer =
-                    Writer::repair_and_open(&self.directory, *replay, Arc::clone(&self.log.shared), mark_file)?;
+                let (shared, mark_file) = (Arc::clone(&self.log.shared), Arc::clone(&self.mark_file));
+                let writer = Writer::repair_and_open(&self.directory, *replay, shared, mark_file)?;
                 let builder = std::thread::Builder::new().name("raft-log".to_owned());
                 WriterState::Running(builder.spawn(move || writer.run(&queue))?)
             }
@@ -212,6 +215,7 @@ impl Storage {
             let _ = self.log.submit_operation(Operation::Stop, IOFlushed::noop());
             let _ = thread.join();
         }
+        self.mark_file.unlock();
         *self.lock.lock() = None;
     }
 }

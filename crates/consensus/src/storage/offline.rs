@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use epochwall_policy::Id;
 use openraft::EntryPayload;
 
+use super::completeness::{RecordCountFile, find_missing_records};
 use super::node_id::read_node_id;
 use super::replay::Replay;
 use super::segment::Segment;
@@ -51,6 +52,7 @@ pub fn create_cluster(
     snapshots.cluster_id.get_or_init(|| cluster_id);
     let meta = SnapshotMeta { last_log_id, last_membership: StoredMembership::new(last_log_id, membership) };
     snapshots.build(meta, write_state).context("cannot write the first snapshot")?;
+    RecordCountFile::create(data_directory, 0);
     if let Err(error) = first_start::create_proof(own_raft_id, data_directory) {
         tracing::warn!(%error, "cannot write to /dev/shm, so create the file {FIRST_START_FILE_NAME} in the data directory");
     }
@@ -96,7 +98,7 @@ pub fn choose_stopped_node(directories: &[PathBuf]) -> anyhow::Result<LogChoice>
 
 /// Replays a stopped node's snapshot and the intact prefix of its log, committed or not, into `machine`.
 ///
-/// Returns a description of the damage that ended the prefix, if any. Acknowledged entries may follow it.
+/// Returns a description of the damage or the missing part that ended the prefix, if any. Acknowledged entries may follow it.
 pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) -> anyhow::Result<Option<String>> {
     let (snapshot, replay, _lock) = open_stopped_node(data_directory)?;
     // No leader may have committed the last entries yet.
@@ -105,10 +107,11 @@ pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) ->
     for entry in &replay.entries {
         machine.apply(vec![load_committed_entry(entry)?]);
     }
-    Ok(replay.damage.map(|position| match replay.lost_log_id {
+    let damage = replay.damage.as_ref().map(|position| match replay.lost_log_id {
         Some(lost) => format!("the log is damaged in {position}, and had entries through index {}", lost.index),
         None => format!("the log ends with a torn or damaged write in {position}"),
-    }))
+    });
+    Ok(damage.or_else(|| find_missing_records(data_directory, &replay)))
 }
 
 /// Also returns the directory's lock.

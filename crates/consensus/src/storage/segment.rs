@@ -52,6 +52,11 @@ impl Segment {
         if self.length == 0 && self.number > 0 { get_nominal_length(self.number) } else { self.length }
     }
 
+    /// Returns false for a segment that was shortened, or that got no zeros on a nearly full disk.
+    pub fn has_nominal_length(&self) -> bool {
+        self.number == 0 || self.length >= get_nominal_length(self.number)
+    }
+
     /// Opens every segment of `directory`, in order.
     pub fn open_all(directory: &Path) -> io::Result<Vec<Self>> {
         let mut segments = Vec::new();

@@ -10,6 +10,7 @@ use az::Az;
 use openraft::storage::IOFlushed;
 use openraft::{EntryPayload, LogIdOptionExt};
 
+use super::completeness::RecordCountFile;
 use super::file::sync_directory;
 use super::log::SharedLog;
 use super::mark::{HighWaterMark, MarkFile};
@@ -32,8 +33,8 @@ pub enum Operation {
     RecordSnapshot(Option<LogId>),
     /// Deletes the segments that hold only entries before this one.
     Purge(LogId),
-    /// Starts to maintain the mark for a cluster id and a Raft id, or removes the mark.
-    SetMarkOwner(Option<(u64, RaftId)>),
+    /// Starts to maintain the mark for a cluster id, a Raft id and its required log id, or removes the mark.
+    SetMarkOwner(Option<(u64, RaftId, Option<LogId>)>),
     Flush,
     Stop,
 }
@@ -55,11 +56,12 @@ pub struct Writer {
     unsynced_bytes: u64,
     unsynced_locations: Vec<(LogId, Location)>,
     next_sequence: u64,
+    record_count_file: RecordCountFile,
     vote: Option<Vote>,
     /// When the term of `vote` last changed. At first the writer's start, because an earlier process may just have changed it.
     term_changed_at: Instant,
     last_log_id: Option<LogId>,
-    mark_file: MarkFile,
+    mark_file: Arc<MarkFile>,
     /// What `mark_file` holds, once this writer has set an owner.
     mark: Option<HighWaterMark>,
 }
@@ -70,7 +72,7 @@ impl Writer {
         directory: &Path,
         mut replay: Replay,
         shared: Arc<SharedLog>,
-        mark_file: MarkFile,
+        mark_file: Arc<MarkFile>,
     ) -> io::Result<Self> {
         let get_copy_path = |segment: &Segment| segment.file.path.with_extension("damaged");
         for segment in replay.trailing_segments.iter().rev().chain(&replay.obsolete_segments) {
@@ -107,6 +109,7 @@ impl Writer {
             unsynced_bytes: 0,
             unsynced_locations: Vec::new(),
             next_sequence: replay.next_sequence,
+            record_count_file: RecordCountFile::create(directory, replay.next_sequence),
             vote,
             term_changed_at: Instant::now(),
             last_log_id,
@@ -118,6 +121,7 @@ impl Writer {
             writer.write_position_record(Kind::Truncation, &[])?;
         }
         writer.sync_batch()?;
+        writer.record_count_file.update_count(writer.next_sequence, false);
         Ok(writer)
     }
 
@@ -135,6 +139,9 @@ impl Writer {
                 callback.io_completed(outcome.as_ref().map(drop).map_err(copy_error));
             }
             self.shared.add_locations(self.unsynced_locations.drain(..));
+            if let Ok(should_continue) = outcome {
+                self.record_count_file.update_count(self.next_sequence, !should_continue);
+            }
             if !matches!(outcome, Ok(true)) {
                 return;
             }
@@ -202,11 +209,13 @@ impl Writer {
             Operation::SetMarkOwner(owner) => {
                 self.sync_batch()?;
                 let (vote, last_log_id) = (self.vote, self.last_log_id);
-                self.write_mark(owner.map(|(cluster_id, raft_id)| HighWaterMark {
+                owner.iter().try_for_each(|(cluster_id, ..)| self.mark_file.remove_other_marks(*cluster_id))?;
+                self.write_mark(owner.map(|(cluster_id, raft_id, required_log_id)| HighWaterMark {
                     cluster_id,
                     raft_id,
                     vote,
                     last_log_id,
+                    required_log_id,
                 }))?;
             }
             Operation::Flush | Operation::Stop => {}
@@ -289,8 +298,12 @@ impl Writer {
             let start = Instant::now();
             #[cfg(test)]
             self.shared.faults.inject()?;
+            let is_new_segment = self.buffer_offset + self.buffer.len() as u64 == self.unsynced_bytes;
             self.write_buffer()?;
             self.get_segment().file.sync_data()?;
+            if is_new_segment {
+                self.record_count_file.update_count(self.next_sequence, true);
+            }
             self.shared.sync_seconds.observe(start.elapsed().as_secs_f64());
             self.unsynced_bytes = 0;
         }

@@ -120,3 +120,30 @@ async fn a_rebooted_voter_whose_disk_is_slower_than_the_election_timeout_is_admi
     };
     timeout(TEST_TIMEOUT, write_until_admitted).await.expect("store 2 was not admitted");
 }
+
+fn encode_metrics(cluster: &Cluster, index: usize) -> String {
+    let (mut registry, mut text) = (prometheus_client::registry::Registry::default(), String::new());
+    cluster.get_consensus(index).register_metrics(&mut registry);
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    text
+}
+
+#[tokio::test]
+async fn a_follower_that_stores_nothing_is_reported_by_itself_and_by_its_leader() {
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    for is_stalled in [true, false] {
+        cluster.get_disk_faults(2).is_stalled.store(is_stalled, Ordering::SeqCst);
+        cluster.write_entry(0).await;
+        wait_until("the status has changed", || cluster.get_status(2).is_lagging == is_stalled).await;
+        let expected = format!("raft_voter_is_lagging{{voter=\"store-2\"}} {}", u8::from(is_stalled));
+        wait_until("the metric has changed", || encode_metrics(&cluster, 0).contains(&expected)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_first_scrape_after_a_restart_has_the_term() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill_stores(0..3).await;
+    cluster.start_stores([0]).await;
+    assert!(!encode_metrics(&cluster, 0).contains("raft_term 0\n"));
+}

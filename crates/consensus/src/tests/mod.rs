@@ -3,8 +3,10 @@
 mod cluster;
 mod disk_faults;
 mod file_faults;
+mod first_starts;
 mod leadership;
 mod membership;
+mod moved_disks;
 mod progress;
 mod proposal_bounds;
 mod proxy;

@@ -18,11 +18,20 @@ const PEER_ID: RaftId = 7;
 const LATE_TERM: u64 = 1 << 50;
 type Client = <ClientFactory as RaftNetworkFactory<Types>>::Network;
 
+/// Starts stores that run Raft and reach no other. Store 2 only confirms their marks.
+async fn start_isolated_stores(cluster: &mut Cluster, indexes: &[usize]) {
+    cluster.block_connections(&[1, 2], &[0]);
+    cluster.block_connections(&[0, 2], &[1]);
+    cluster.start_stores(indexes.iter().copied().chain([2])).await;
+    wait_until("the stores run Raft", || indexes.iter().all(|index| cluster.get_raft_id(*index).is_some())).await;
+    cluster.kill_stores([2]).await;
+}
+
 /// Returns a cluster in which only store 0 runs, and its last entry.
 async fn start_lone_store() -> (Cluster, LogId) {
     let mut cluster = Cluster::start(3).await;
     cluster.kill_stores(0..3).await;
-    cluster.start_stores([0]).await;
+    start_isolated_stores(&mut cluster, &[0]).await;
     let last_log_id = cluster.get_consensus(0).node.create_report().last_log_id.unwrap();
     (cluster, last_log_id)
 }
@@ -83,8 +92,7 @@ async fn a_disk_that_lacks_only_a_vote_does_not_vote_twice_in_that_term() {
     cluster.kill_stores([0]).await;
     super::cluster::copy_directory(cluster.get_data_directory(0), old_disk.path());
     // The candidate is store 1, which keeps its vote but never becomes leader.
-    cluster.start_stores([0, 1]).await;
-    cluster.isolate_store(1);
+    start_isolated_stores(&mut cluster, &[0, 1]).await;
     let candidate = wait_for_value("store 1 runs Raft", || cluster.get_consensus(1).node.get_instance()).await;
     let vote = Vote::new(LATE_TERM, PEER_ID);
     let newest_log_id = create_log_id(LATE_TERM - 1, 99);
@@ -158,7 +166,7 @@ async fn a_snapshot_replaces_a_conflicting_tail_of_newer_terms() {
         let expected = append(LATE_TERM + 3, snapshot_log_id, 1).await;
 
         cluster.kill_stores([0]).await;
-        cluster.start_stores([0]).await;
+        start_isolated_stores(&mut cluster, &[0]).await;
         wait_until("the mark admits store 0", || cluster.get_status(0).is_admitted).await;
         assert_eq!(cluster.get_consensus(0).node.create_report().last_log_id, expected);
     }

@@ -114,6 +114,11 @@ impl LeaseTable {
         self.slots.get_or_insert_default().state = SlotState::Fixed(slots);
     }
 
+    /// Call this only before a restored history's first entry, and from feature level 5.
+    pub fn inherit_machines(&mut self, source: &Self) {
+        *self.slots.get_or_insert_default().source_machines = Some(source.get_witness_slots().list_machines());
+    }
+
     /// Call this for the first entry of a recovery. Its lost entries may have installed the slots as a set, and an
     /// attestation of an earlier era says nothing about that set. They may also have given a slot without a confirmed machine
     /// to another one.

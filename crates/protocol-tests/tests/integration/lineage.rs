@@ -7,6 +7,7 @@ mod skips;
 mod slot_commands;
 mod strides;
 mod tails;
+mod unproven_disks;
 
 use std::time::Duration;
 

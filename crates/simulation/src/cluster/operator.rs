@@ -130,7 +130,7 @@ impl Cluster {
         if let Some(
             Suspension::AbsentHosts { set, .. }
             | Suspension::ReportedWitnesses { set, .. }
-            | Suspension::OpenSlots { set },
+            | Suspension::OpenSlots { set, .. },
         ) = self.get_suspension().cloned()
         {
             let node = self.get_leader().expect("only a leader has a suspension");

@@ -6,10 +6,14 @@
 //!
 //! A recovery needs an attestation only if its log has no fixed slots, or still lists a set of earlier ones. Otherwise the log
 //! names every dedicated witness, and so does every other image that can run.
+//!
+//! A log of release 0.3 or earlier has no slots. That release installed a set only once most hosts knew of it, so hosts that
+//! return without proving a loss replace the attestation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use epochwall_lease::SlotState;
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Continuity, TERMS_PER_ERA};
 use epochwall_protocol::messages::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
@@ -26,8 +30,12 @@ const REPORTED_SET_LIMIT: usize = 64;
 #[derive(Clone, Debug)]
 pub(super) struct UnlistedSets {
     started_at: Time,
-    /// After a restore, the hosts that have not yet shown this leader that they hold no session which the log lacks.
+    /// After a restore, or a recovery of a log from before slots, the hosts that have not yet shown this leader that they hold no session which the log lacks.
     absent_hosts: BTreeSet<HostIndex>,
+    /// The hosts that had a session when this leader started, if it recovers a log from before slots, and that are still absent.
+    absent_session_hosts: BTreeSet<HostIndex>,
+    /// The number of `absent_hosts` that such a recovery can do without.
+    absent_host_limit: usize,
     /// The sets in the nodes' records that may still renew an earlier history.
     reported_sets: Vec<WitnessSet>,
     /// When the last lease of each attested set ends. The history's id stands for the sets of the absent hosts.
@@ -36,14 +44,24 @@ pub(super) struct UnlistedSets {
 
 impl UnlistedSets {
     pub fn new(state: &State, now: Time) -> Self {
-        let hosts = (0..).zip(&state.hosts).filter(|(_, host)| is_restoring(state) && !host.is_removed);
-        let absent_hosts = hosts.map(|(index, _)| index).collect();
-        Self { started_at: now, absent_hosts, reported_sets: Vec::new(), lease_ends: BTreeMap::new() }
+        let awaits_hosts = is_restoring(state) || is_recovery_before_slots(state);
+        let hosts = (0..).zip(&state.hosts).filter(|(_, host)| awaits_hosts && !host.is_removed);
+        let absent_hosts: BTreeSet<_> = hosts.map(|(index, _)| index).collect();
+        let has_session = |host: &HostIndex| state.get_session_id(*host).is_some();
+        Self {
+            started_at: now,
+            absent_session_hosts: absent_hosts.iter().copied().filter(has_session).collect(),
+            absent_host_limit: absent_hosts.len() / 2,
+            absent_hosts,
+            reported_sets: Vec::new(),
+            lease_ends: BTreeMap::new(),
+        }
     }
 
     /// Call this once `host` has reported this era, or has asked for a session, which it does only while it has none.
     pub fn record_return(&mut self, host: HostIndex) {
         self.absent_hosts.remove(&host);
+        self.absent_session_hosts.remove(&host);
     }
 
     /// A view's revision does not show whether the source of the restore knew it, because a recovery reuses revisions.
@@ -81,7 +99,9 @@ impl UnlistedSets {
     ) -> Option<Suspension> {
         let Some(unlisted_set) = state.leases.find_unlisted_set() else {
             let set = find_open_slots_id(state)?;
-            let Some(lease_end) = self.lease_ends.get(&set) else { return Some(Suspension::OpenSlots { set }) };
+            let Some(lease_end) = self.lease_ends.get(&set) else {
+                return self.find_open_slots_suspension(state, set, now);
+            };
             return (now < *lease_end).then_some(Suspension::Leases);
         };
         if unlisted_set.status == SetStatus::Stopped {
@@ -107,6 +127,22 @@ impl UnlistedSets {
             || has_absent_hosts && !is_fenced(Revision(state.history));
         is_waiting.then_some(Suspension::Leases)
     }
+
+    fn find_open_slots_suspension(&self, state: &State, set: SetId, now: Time) -> Option<Suspension> {
+        if !is_recovery_before_slots(state) {
+            return Some(Suspension::OpenSlots { set, hosts: Vec::new() });
+        }
+        let lacks_half = self.absent_hosts.len() > self.absent_host_limit;
+        let awaited_hosts = if lacks_half { &self.absent_hosts } else { &self.absent_session_hosts };
+        let hosts =
+            Vec::from_iter(awaited_hosts.iter().take(NAMED_HOST_LIMIT).map(|&host| state.get_host(host).id.clone()));
+        let is_overdue = now >= self.started_at + RECONNECTION_TIMEOUT;
+        (!hosts.is_empty()).then_some(if is_overdue {
+            Suspension::OpenSlots { set, hosts }
+        } else {
+            Suspension::Leases
+        })
+    }
 }
 
 /// Returns the id that stands for the sets that a recovery without fixed slots may have lost. It is the era's first term, so
@@ -114,6 +150,13 @@ impl UnlistedSets {
 pub fn find_open_slots_id(state: &State) -> Option<SetId> {
     let is_recovered = state.lineage.continuity == Continuity::Recovered;
     ((is_recovered && !state.leases.are_slots_final()).then(|| state.lineage.get_era() * TERMS_PER_ERA)).map(Revision)
+}
+
+/// The leader raises the feature level during a recovery, but confirms that only afterwards.
+fn is_recovery_before_slots(state: &State) -> bool {
+    state.lineage.continuity == Continuity::Recovered
+        && !state.has_unique_revisions()
+        && *state.leases.get_slot_state() == SlotState::Open
 }
 
 fn is_restoring(state: &State) -> bool {

@@ -15,7 +15,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::feature_level::LEVEL_3;
 use epochwall_protocol::lineage::{Continuity, Position, Proof};
 use epochwall_protocol::messages::{AbandonedSession, Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
-use epochwall_protocol::{HistoryId, HostIndex, Time, add_drift_margin};
+use epochwall_protocol::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 use epochwall_state::State;
 use epochwall_state::command::Command;
 
@@ -78,9 +78,14 @@ pub enum Suspension {
     #[error(
         "after a recovery, the store cannot know every witness that may renew leases, because its disks are from before \
          the witness slots were fixed and had replaced every other set; restart every dedicated witness, if there is any, destroy every other image of a \
-         voter's disk, and run `epochwall cluster fence-witnesses {set} --confirm-stopped --confirm-images-destroyed`"
+         voter's disk, and run `epochwall cluster fence-witnesses {set} --confirm-stopped --confirm-images-destroyed`{}",
+        describe_awaited_hosts(.hosts)
     )]
-    OpenSlots { set: SetId },
+    OpenSlots {
+        set: SetId,
+        /// Hosts whose return would make the attestation unnecessary.
+        hosts: Vec<Id>,
+    },
     #[error("the store waits out the leases that were granted before its recovery or restore")]
     Leases,
 }
@@ -91,6 +96,13 @@ fn describe_attestation(set: SetId) -> String {
         "stop every old store node, on every site, and keep it stopped; then stop every witness, which may start again \
          afterwards; then run `epochwall cluster fence-witnesses {set} --confirm-stopped`"
     )
+}
+
+fn describe_awaited_hosts(hosts: &[Id]) -> String {
+    match hosts {
+        [] => String::new(),
+        _ => format!("; or instead start the absent hosts, such as {}", join_ids(hosts)),
+    }
 }
 
 fn join_ids(ids: &[Id]) -> String {
@@ -242,7 +254,10 @@ impl Verification {
             self.record_witness_view(state, view);
         }
         if let Some(position) = status.get_position() {
-            self.record_position(state, id, position);
+            // A store node of release 0.4 gives witnesses the table of a history that has committed no entry.
+            if position.revision > Revision::ZERO {
+                self.record_position(state, id, position);
+            }
             if (position.history, position.era) == (state.history, state.lineage.get_era()) {
                 // A process that is not registered may be a second one for its slot.
                 let is_trusted = state.lineage.continuity != Continuity::Recovered

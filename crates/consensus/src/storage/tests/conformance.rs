@@ -103,11 +103,11 @@ async fn the_mark_covers_a_snapshot_when_its_installation_returns() {
     let snapshot = source.0.snapshots.get_current().unwrap();
     let ((open, disk), log, mut adapter) = Builder.build().await.unwrap();
     open.write_snapshot(create_log_id(0, 0));
-    log.set_mark_owner(Some((CLUSTER_ID, RAFT_ID))).await.unwrap();
+    log.set_mark_owner(Some((CLUSTER_ID, RAFT_ID, None))).await.unwrap();
     let old_snapshot = std::fs::read(disk.config.data_directory.join("snapshot")).unwrap();
     adapter.install_snapshot(&snapshot.meta.clone(), snapshot).await.unwrap();
     drop(open);
-    assert_eq!(disk.open().0.proven_raft_id, Some(RAFT_ID));
+    assert_eq!(disk.open().0.get_proven_raft_id(), Some(RAFT_ID));
     std::fs::write(disk.config.data_directory.join("snapshot"), old_snapshot).unwrap();
-    assert_eq!(disk.open().0.proven_raft_id, None);
+    assert_eq!(disk.open().0.get_proven_raft_id(), None);
 }

@@ -15,13 +15,13 @@ fn list_entries(last_index: u64) -> Vec<(u64, u64)> {
 }
 
 /// Each segment that has records, with the offset of its last byte that is not zero.
-fn list_used_segments(files: &BTreeMap<PathBuf, Vec<u8>>) -> Vec<(PathBuf, usize)> {
+pub fn list_used_segments(files: &BTreeMap<PathBuf, Vec<u8>>) -> Vec<(PathBuf, usize)> {
     let segments = files.iter().filter(|(path, _)| path.file_name().unwrap().to_string_lossy().starts_with("log"));
     segments.filter_map(|(path, bytes)| Some((path.clone(), bytes.iter().rposition(|byte| *byte != 0)?))).collect()
 }
 
 /// Appends one entry per batch until `segment_count` segments have records, then ten more. Returns the last index.
-async fn fill_segments(disk: &Disk, open: &OpenDisk, segment_count: usize, length: usize) -> u64 {
+pub async fn fill_segments(disk: &Disk, open: &OpenDisk, segment_count: usize, length: usize) -> u64 {
     let mut last_index = 0;
     while list_used_segments(&disk.read_files()).len() < segment_count {
         last_index += 1;
@@ -54,7 +54,7 @@ async fn a_flipped_bit_never_loses_an_entry_silently() {
         let open = disk.open();
         let entries = open.read_entries().await;
         assert_eq!(entries, list_entries(entries.len() as u64));
-        assert_eq!(open.0.proven_raft_id.is_some(), entries.len() == 100);
+        assert_eq!(open.0.get_proven_raft_id().is_some(), entries.len() == 100);
         // Without the mark, only damage to the last batch can pass for a torn write.
         assert!(entries.len() >= 99 || open.0.lost_log_id == Some(create_log_id(1, 99)));
         std::fs::write(path, &files[path]).unwrap();
@@ -135,7 +135,7 @@ async fn a_snapshot_that_is_older_than_the_first_segment_leaves_no_gap() {
     assert_eq!(disk.open().read_entries().await.len(), 5);
     std::fs::write(&snapshot_path, old_snapshot).unwrap();
     let open = disk.open();
-    assert_eq!((open.read_entries().await, open.0.proven_raft_id), (vec![], None));
+    assert_eq!((open.read_entries().await, open.0.get_proven_raft_id()), (vec![], None));
 }
 
 #[tokio::test]

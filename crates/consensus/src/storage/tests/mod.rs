@@ -1,5 +1,6 @@
 //! Tests of one data directory, without Raft.
 
+mod completeness;
 mod conformance;
 mod corruption;
 mod format;
@@ -58,7 +59,7 @@ impl Disk {
         disk.0.snapshots.cluster_id.get_or_init(|| CLUSTER_ID);
         disk.0.start_writer().unwrap();
         disk.write_snapshot(create_log_id(0, 0));
-        disk.0.log.set_mark_owner(Some((CLUSTER_ID, RAFT_ID))).await.unwrap();
+        disk.0.log.set_mark_owner(Some((CLUSTER_ID, RAFT_ID, None))).await.unwrap();
         disk
     }
 
@@ -159,7 +160,7 @@ async fn the_mark_rejects_a_log_that_is_longer_but_lacks_the_marked_entry() {
     open.0.log.clone().truncate_after(Some(create_log_id(1, 2))).await.unwrap();
     open.append(2, 3..=3, 1).await;
     drop(open);
-    assert_eq!(disk.open().0.proven_raft_id, Some(RAFT_ID));
+    assert_eq!(disk.open().0.get_proven_raft_id(), Some(RAFT_ID));
     disk.replace_files(&old_files);
-    assert_eq!(disk.open().0.proven_raft_id, None);
+    assert_eq!(disk.open().0.get_proven_raft_id(), None);
 }
