@@ -55,7 +55,7 @@ impl AgentNode {
             host: self.endpoint.get_identity().id,
             epoch: gate.epoch,
             version: copy.get_gate().version,
-            is_complete: !copy.has_gap && !awaits_table,
+            is_complete: copy.find_incomplete_reason().is_none() && !awaits_table,
         }))
     }
 
@@ -84,7 +84,7 @@ impl AgentNode {
             epoch: gate.epoch,
             // The counts are another tenant's if the VM has changed its tenant meanwhile.
             version: self.datapath.get_continued_gate(&gate)?.version,
-            since_unix_time_ms,
+            since_unix_time_ms: since_unix_time_ms.max(gate.connections.get_hit_restart_unix_time_ms()),
         })
     }
 }

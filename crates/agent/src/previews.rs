@@ -85,15 +85,14 @@ impl PreviewJob {
         let cuts =
             copy.find_cut_connections((policy, &self.candidate.as_ref()?.1), &new_sets, MAX_PREVIEW_SAMPLE_COUNT)?;
         policies.insert(0, (policy.clone(), delta.added.clone()));
-        let is_complete = !copy.has_gap && !awaits_table;
+        let incomplete_reason = copy.find_incomplete_reason().or(awaits_table.then_some("its table is late"));
         Some(VmPreview {
             vm: gate.vm.clone(),
             host: Some(host),
             epoch: Some(gate.epoch),
             version: Some(gate.version),
-            is_complete,
-            incomplete_reason: (!is_complete)
-                .then(|| "its table is late, or has lost or evicted connections".to_owned()),
+            is_complete: incomplete_reason.is_none(),
+            incomplete_reason: incomplete_reason.map(str::to_owned),
             has_stateless_rules: gate.policies.iter().any(|(_, index)| index.has_stateless_rule()),
             connection_count: cuts.passing_count,
             cut_connection_count: cuts.cut_count,

@@ -26,6 +26,7 @@ pub(crate) const CONTESTED_MASK: u64 = IS_CONTESTED | IS_CONTESTED_BY_TABLE;
 pub(crate) const ACTION_SHIFT: u32 = 22;
 /// The priority and the action.
 pub(crate) const PRECEDENCE_MASK: u64 = 0xffff_ff00_ffc0_0000;
+pub(crate) const PRIORITY_MASK: u64 = 0xffff_ff00_ff00_0000;
 
 /// Returns a Berger code: the number, then the count of its zero bits. No code's bits are a subset of another's.
 #[inline]
@@ -173,16 +174,22 @@ impl<const W: usize> Entry<W> {
         ])
     }
 
-    /// `references` are those of the rule's source and destination.
+    /// `references` are those of the rule's source and destination. It omits the `ignored_bits` of the attributes.
     #[inline]
-    pub fn compute_fingerprint(&self, direction: Direction, references: [Option<&Reference>; 2]) -> u64 {
+    pub fn compute_fingerprint(
+        &self,
+        direction: Direction,
+        references: [Option<&Reference>; 2],
+        ignored_bits: u64,
+    ) -> u64 {
         let mix_word = |hash: u64, word: u64| {
             let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
             product.wrapping_as::<u64>() ^ (product >> 64) as u64
         };
         let ports = [self.first_ports, self.last_ports];
         let pairs = self.addresses.as_chunks().0.iter().chain([&ports]);
-        let words = pairs.map(|&[low, high]| u64::from(low) | u64::from(high) << 32).chain([self.attributes]);
+        let words =
+            pairs.map(|&[low, high]| u64::from(low) | u64::from(high) << 32).chain([self.attributes & !ignored_bits]);
         let mut hash = words.fold(0x243f_6a88_85a3_08d3 << direction as u32, mix_word);
         for (address_index, reference) in (0..).zip(references) {
             if let Some(reference) = reference {

@@ -240,16 +240,33 @@ impl PolicyIndex {
     ///
     /// When several matching rules have the best priority and action, a token may name any of them.
     pub fn get_fingerprint(&self, token: u32) -> Option<u64> {
+        self.compute_token_fingerprint(token, 0)
+    }
+
+    /// As [`Self::get_fingerprint`], for [`iter_match_fingerprints`].
+    pub fn get_match_fingerprint(&self, token: u32) -> Option<u64> {
+        self.compute_token_fingerprint(token, crate::entry::PRIORITY_MASK)
+    }
+
+    fn compute_token_fingerprint(&self, token: u32, ignored_bits: u64) -> Option<u64> {
         let direction = if token & TOKEN_EGRESS == 0 { Direction::Ingress } else { Direction::Egress };
         let is_ipv6 = token & TOKEN_IPV6 != 0;
         if token & TOKEN_SET_RULE != 0 {
             let (rule, references) = self.set_rules.get_rule(direction, decode_position(token).0)?;
-            return compute_fingerprints(rule, references)[usize::from(is_ipv6)];
+            return compute_fingerprints(rule, references, ignored_bits)[usize::from(is_ipv6)];
         }
         Some(if is_ipv6 {
-            self.ipv6[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(direction, [None; 2])
+            self.ipv6[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(
+                direction,
+                [None; 2],
+                ignored_bits,
+            )
         } else {
-            self.ipv4[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(direction, [None; 2])
+            self.ipv4[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(
+                direction,
+                [None; 2],
+                ignored_bits,
+            )
         })
     }
 
@@ -279,15 +296,24 @@ impl PolicyIndex {
 ///
 /// A fingerprint is a hash of everything in the rule but its id, description and `log`, so it is the same in every index that has the rule.
 pub fn iter_fingerprints(rule: &Rule) -> impl Iterator<Item = u64> + use<> {
+    iter_rule_fingerprints(rule, 0)
+}
+
+/// As [`iter_fingerprints`], but without the priority, so that a renumbered rule keeps them.
+pub fn iter_match_fingerprints(rule: &Rule) -> impl Iterator<Item = u64> + use<> {
+    iter_rule_fingerprints(rule, crate::entry::PRIORITY_MASK)
+}
+
+fn iter_rule_fingerprints(rule: &Rule, ignored_bits: u64) -> impl Iterator<Item = u64> + use<> {
     let references = [rule.source_reference.as_ref(), rule.destination_reference.as_ref()];
-    compute_fingerprints(&get_rule_fields(rule), references).into_iter().flatten()
+    compute_fingerprints(&get_rule_fields(rule), references, ignored_bits).into_iter().flatten()
 }
 
 /// Returns the IPv4 and the IPv6 fingerprint.
-fn compute_fingerprints(rule: &RuleFields, references: [Option<&Reference>; 2]) -> [Option<u64>; 2] {
+fn compute_fingerprints(rule: &RuleFields, references: [Option<&Reference>; 2], ignored_bits: u64) -> [Option<u64>; 2] {
     [
-        Entry::<2>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction, references)),
-        Entry::<8>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction, references)),
+        Entry::<2>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction, references, ignored_bits)),
+        Entry::<8>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction, references, ignored_bits)),
     ]
 }
 

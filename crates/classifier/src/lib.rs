@@ -37,7 +37,7 @@ mod sort;
 mod tables;
 
 pub use bindings::{SetBindings, SetReplacement};
-pub use index::{PolicyIndex, iter_fingerprints};
+pub use index::{PolicyIndex, iter_fingerprints, iter_match_fingerprints};
 pub use instruction_set::InstructionSet;
 pub use key::{Ipv4Key, Ipv6Key, Key, PacketKey};
 pub use logged_rules::LoggedRules;

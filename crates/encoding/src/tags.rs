@@ -126,6 +126,9 @@ define_tags! {
     VIEW_LEADER_CONTACT = 427,
     LEADER_CONTACT_AGES = 428,
 
+    // The packet filter, from 520.
+    SAVED_UNTRACKED_CONNECTIONS = 520,
+
     // Takeovers, from 500.
     TAKEOVER_ADDRESSES = 500,
     TAKEOVER_ZONE = 501,

@@ -51,7 +51,9 @@ pub async fn list_connections(context: &Context, vm: &Id, page: &PageArgs) -> Re
     let page = ConnectionPage { items, ..last_page.take().expect("there is a first page") };
     context.print(&page, |page| format_connections(&page.items))?;
     if !page.is_complete {
-        print_diagnostic(&format!("warning: the table of VM {vm} is late, or has lost or evicted connections"));
+        print_diagnostic(&format!(
+            "warning: the table of VM {vm} may lack connections, or has some of a former tenant"
+        ));
     }
     context.print_next_page_hint(page.next.as_ref());
     Ok(())

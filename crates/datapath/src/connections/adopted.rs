@@ -3,19 +3,45 @@
 //! A TCP entry is *unconfirmed* until the peer acknowledges the guest's sequence number. It has the timeout of an established
 //! one, because the guest's only segment may need no answer. But it is evictable, so that a guest's ACKs cannot fill the table.
 
+use std::collections::HashSet;
+
 use epochwall_policy::{Direction, protocol};
 
-use super::entry::{ANSWERED, ESTABLISHED, Entry, LOCAL_FIN, REMOTE_FIN, RESET};
+use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, Entry, LOCAL_FIN, Origins, REMOTE_FIN, RESET};
 use super::store::ConnectionStore;
-use crate::flow::Flow;
-use crate::flow::tcp_flag::SYN;
+use crate::flow::tcp_flag::{ACK, SYN};
+use crate::flow::{Flow, FlowKey};
 
 /// No other entry has this flag without `ESTABLISHED` or `LOCAL_FIN`.
 pub(super) const UNCONFIRMED: u8 = REMOTE_FIN;
 /// The most bytes that the peer's acknowledgement may lag behind the guest's data.
 const MAX_FLIGHT_SIZE: u32 = 4 << 20;
 
+/// The TCP connections whose origin a SYN or SYN-ACK of the guest has shown, until an adoption takes them. The kernel may have
+/// forwarded that segment.
+#[derive(Default)]
+pub(crate) struct LocalHandshakes {
+    /// Later handshakes are not recorded.
+    pub end_time: u64,
+    pub origins: HashSet<(FlowKey, Direction)>,
+}
+
+impl LocalHandshakes {
+    /// `flow` is a SYN or SYN-ACK of the guest.
+    #[inline]
+    pub fn record_segment(&mut self, flow: &Flow, now: u64) {
+        if now < self.end_time {
+            self.origins
+                .insert((flow.key, if flow.tcp_flags & ACK == 0 { Direction::Egress } else { Direction::Ingress }));
+        }
+    }
+}
+
 impl Entry {
+    pub fn has_assumed_origin(&self) -> bool {
+        self.get_origins() == Origins::Assumed
+    }
+
     #[inline(always)]
     pub(super) fn is_unconfirmed(&self) -> bool {
         self.flags & (ESTABLISHED | LOCAL_FIN | REMOTE_FIN | RESET) == UNCONFIRMED
@@ -48,6 +74,23 @@ impl ConnectionStore {
             self.change_flags(index, self.get(index).flags | UNCONFIRMED | answered, now);
         }
         Some(index)
+    }
+
+    /// Gives the adopted TCP entry at `index` the assumed `origin`.
+    pub fn assume_origin(&mut self, index: u32, origin: Direction) {
+        self.update_entry(index, |entry| {
+            if origin != entry.get_origin() {
+                // Until it is established, only an inbound entry has this flag for the guest's segment.
+                entry.flags ^= EGRESS_ORIGIN | if entry.flags & ESTABLISHED == 0 { ANSWERED } else { 0 };
+            }
+            entry.set_origins(Origins::Assumed);
+            entry.generation = 0;
+        });
+    }
+
+    /// Whether `key` has an entry, also an expired one, under another NIC's tag.
+    pub fn has_entry_on_other_nic(&self, key: &FlowKey) -> bool {
+        self.may_span_nics(key.get_nic_tag()) && self.find_on_all_nics(*key).any(|index| self.get(index).key != *key)
     }
 
     /// Whether any entry, also an expired one, has `nic_tag`.

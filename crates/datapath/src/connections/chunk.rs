@@ -6,7 +6,7 @@
 //!
 //! | Type | Fields, with their bits |
 //! |---|---|
-//! | [`LIVE`], [`EXPIRED`], [`REMOVED`] | The key's transport word (64), the flags (8), the attributes (8), the remaining time (32), the local and the remote address (32 or 128 each). For TCP, `next_sequence` (32), `acknowledged` (32) and `opened_time` (64) |
+//! | [`LIVE`], [`EXPIRED`], [`REMOVED`] | The key's transport word (64), the flags (8), the attributes (8), the remaining time (32), the local and the remote address (32 or 128 each). For TCP, `next_sequence` (32), `acknowledged` (32) and `opened_time` (64). For an answered flow of another protocol that is no stream, the age of its first reply (32), which release 0.4 omits |
 //! | [`EPOCHS`] | `opened_epoch` and `last_use` (64 each) of the connections that follow in the chunk |
 //! | [`RANGE`], [`BLOCK`], [`EARLIER_RULES`] | The remaining time (32), and the [`Slot`]'s words (5 × 64) and ports (2 × 16) |
 //! | [`GAPS`] | The [`GapExpiries`] (3 × 64, signed) |
@@ -19,7 +19,7 @@ use epochwall_policy::{Direction, protocol};
 
 use super::bloom_filter::FilterBlock;
 use super::earlier_rules::EarlierRules;
-use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, HAS_NIC, MOVING_ATTRIBUTES, Stamp};
+use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, MOVING_ATTRIBUTES, Stamp};
 use super::evicted::FlowRange;
 use super::export::Removal;
 use super::released;
@@ -30,6 +30,9 @@ const FORMAT_VERSION: u8 = 2;
 const MAX_CHUNK_LENGTH: usize = 64 * 1024;
 /// Of an IPv6 TCP connection with its epochs, and an [`OUTDATED`] record.
 const MAX_RECORD_LENGTH: usize = 92;
+
+/// In milliseconds. It exceeds the delay after which a flow is a stream.
+const MAX_REPLY_AGE: u32 = 60_000;
 
 const LIVE: u8 = 1;
 const EXPIRED: u8 = 2;
@@ -73,6 +76,7 @@ pub(super) struct Record {
     pub attributes: u8,
     /// In milliseconds.
     pub remaining_time: u32,
+    /// Not for TCP: the milliseconds since the first reply, or 0.
     pub next_sequence: u32,
     pub acknowledged: u32,
     pub stamp: Stamp,
@@ -89,6 +93,11 @@ impl Record {
         let Entry { key, flags, attributes, next_sequence, acknowledged, .. } = *entry;
         let remaining_time = entry.expiry.saturating_sub(now).saturating_as();
         let presence = if remaining_time == 0 { Presence::Expired } else { Presence::Live };
+        let next_sequence = match key.get_protocol() {
+            protocol::TCP => next_sequence,
+            _ if flags & (ANSWERED | ESTABLISHED) != ANSWERED => 0,
+            _ => now.wrapping_as::<u32>().wrapping_sub(next_sequence).cast_signed().max(0).cast_unsigned(),
+        };
         let (flags, attributes) = (flags & !EXPORTED, attributes & MOVING_ATTRIBUTES);
         Self { key, presence, flags, attributes, remaining_time, next_sequence, acknowledged, stamp }
     }
@@ -101,8 +110,7 @@ impl Record {
         entry.set_flags(self.flags);
         entry.expiry = now + u64::from(self.remaining_time);
         if key.get_protocol() != protocol::TCP {
-            // It is a time of the exporter's clock.
-            entry.next_sequence = now.wrapping_as();
+            entry.next_sequence = now.wrapping_as::<u32>().wrapping_sub(next_sequence.min(MAX_REPLY_AGE));
         }
         entry
     }
@@ -117,7 +125,7 @@ impl Record {
             protocol::TCP => {
                 (fields.try_get_u32_le().ok()?, fields.try_get_u32_le().ok()?, fields.try_get_u64_le().ok()?)
             }
-            _ => (0, 0, 0),
+            _ => (fields.try_get_u32_le().unwrap_or(0), 0, 0),
         };
         let stamp = Stamp { opened_epoch, opened_time, last_use };
         let is_valid = flags & EXPORTED == 0
@@ -200,6 +208,8 @@ impl ChunkWriter {
                 bytes.put_u32_le(record.next_sequence);
                 bytes.put_u32_le(record.acknowledged);
                 bytes.put_u64_le(record.stamp.opened_time);
+            } else if record.next_sequence != 0 {
+                bytes.put_u32_le(record.next_sequence);
             }
         });
     }

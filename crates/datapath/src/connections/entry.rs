@@ -89,6 +89,9 @@ enum TimeoutClass {
 pub(crate) enum Origins {
     /// That of [`Entry::get_origin`].
     One = 0,
+    /// That one is a guess of an [adoption](super::adopted). The other needs no rule, but no `deny` rule may match it. Release
+    /// 0.4 reads this as [`Self::Both`].
+    Assumed = 0x08,
     Both = 0x20,
     /// Both, only because of this table's late gap. Its delivery can narrow them. For TCP, see [`super::outdated`].
     Provisional = 0x28,
@@ -225,6 +228,7 @@ impl Entry {
         match self.attributes & ORIGINS {
             0 => Origins::One,
             ORIGINS => Origins::Provisional,
+            bits if bits == Origins::Assumed as u8 => Origins::Assumed,
             _ => Origins::Both,
         }
     }

@@ -27,6 +27,9 @@ pub(crate) struct EntryCopy {
     pub key: FlowKey,
     pub origin: Direction,
     pub has_both_origins: bool,
+    pub has_assumed_origin: bool,
+    /// The entry has both origins until a rule allows either.
+    pub is_origin_undecided: bool,
     /// The version under which a denial of the reverse direction gives an outdated entry its one origin back.
     pub outdated_version: Option<u64>,
     pub has_former_tenant: bool,
@@ -42,6 +45,8 @@ impl ConnectionStore {
             key: entry.key,
             origin: entry.get_origin(),
             has_both_origins: entry.has_both_origins(),
+            has_assumed_origin: entry.has_assumed_origin(),
+            is_origin_undecided: false,
             outdated_version: self.outdated_version.filter(|_| entry.is_outdated()),
             has_former_tenant: entry.has_former_tenant(),
             state: get_state(entry),
@@ -85,6 +90,9 @@ impl ConnectionTable {
             let store = &state.connections;
             let end = start.saturating_add(PART_LENGTH).min(store.get_used_count());
             entries.extend((start..end).filter_map(|index| store.copy_entry(index, now)));
+            for entry in entries.iter_mut().filter(|entry| entry.has_both_origins) {
+                entry.is_origin_undecided = state.is_origin_undecided(&entry.key);
+            }
             (end < store.get_used_count()).then_some(end)
         });
         (entries, next_start.flatten())

@@ -294,7 +294,10 @@ impl ConnectionTable {
 
     /// Call this with the table's gate before it closes.
     pub(crate) fn record_closing_gate(&self, gate: &Gate) {
-        self.access_state(|state| state.record_closing_gate(gate, read_table_time()));
+        self.access_state(|state| {
+            state.record_closing_gate(gate, read_table_time());
+            state.interrupt_adoptions();
+        });
     }
 
     /// Call this with the table's gate before it opens or changes, and after [`Self::set_epoch`].
@@ -303,7 +306,12 @@ impl ConnectionTable {
         if binding.late_gap.is_some() {
             self.lock().keep_first_gate(gate);
         }
-        self.confirm_origins(gate);
+        let may_have_moved = binding.late_gap.is_some() || binding.marked_epoch == gate.epoch;
+        self.access_state(|state| {
+            state.confirm_origins(gate);
+            state.update_adoptions(gate, may_have_moved);
+            state.follow_logging(gate);
+        });
     }
 
     /// Gives each outdated TCP entry its origin back that `gate` shows not to have been reversed, before a change of the rules

@@ -7,6 +7,7 @@ use std::task::Waker;
 use az::WrappingAs;
 use epochwall_policy::{Direction, protocol};
 
+use super::adopted::LocalHandshakes;
 use super::bitmap::Bitmap;
 use super::bloom_filter::MAX_BLOCK_SLOTS;
 use super::cached::CachedPort;
@@ -92,6 +93,7 @@ pub(crate) struct ConnectionStore {
     pub(super) closed_keys: HashSet<FlowKey>,
     pub(super) cursors: ReclaimCursors,
     pub(super) cached_ports: Vec<CachedPort>,
+    pub local_handshakes: LocalHandshakes,
     pub created_count: u64,
     pub evicted_count: u64,
     /// The number of entries with [`FORMER_TENANT`].
@@ -135,6 +137,7 @@ impl ConnectionStore {
             export_waker: None,
             cursors: ReclaimCursors::default(),
             cached_ports: Vec::new(),
+            local_handshakes: LocalHandshakes::default(),
             created_count: 0,
             evicted_count: 0,
             former_tenant_count: 0,
@@ -285,7 +288,7 @@ impl ConnectionStore {
     #[inline(always)]
     pub fn record_packet(&mut self, index: u32, flow: &Flow, direction: Direction, now: u64) {
         if flow.tcp_flags & SYN != 0 && direction == Direction::Egress {
-            self.record_local_syn(index, now);
+            self.record_local_syn(index, flow, now);
         }
         let entry = &mut self.entries[index as usize];
         let (previous_sequence, previous_acknowledged) = (entry.next_sequence, entry.acknowledged);
@@ -315,7 +318,8 @@ impl ConnectionStore {
 
     /// A SYN or SYN-ACK of the VM starts a connection, also in an entry whose end the port has missed.
     #[inline(never)]
-    fn record_local_syn(&mut self, index: u32, now: u64) {
+    fn record_local_syn(&mut self, index: u32, flow: &Flow, now: u64) {
+        self.local_handshakes.record_segment(flow, now);
         self.keep_pin(index);
         self.entries.get_stamps_mut()[index as usize] = self.create_stamp(now);
         self.changed.set(index, true);

@@ -153,6 +153,15 @@ impl Entry {
         flow.tcp_flags & SYN != 0 && (flow.tcp_flags & ACK == 0) == (direction != self.get_origin())
     }
 
+    /// Whether `flow`, a SYN or SYN-ACK of the VM, starts another connection with the origin of this established one. The VM
+    /// repeats a SYN-ACK only before it has acknowledged any data.
+    #[inline(always)]
+    pub fn is_reused_by(&self, flow: &Flow) -> bool {
+        self.flags & ESTABLISHED != 0
+            && !self.contradicts_origin(flow, Direction::Egress)
+            && (flow.tcp_flags & ACK == 0 || flow.remote_sequence != self.acknowledged)
+    }
+
     /// Whether a segment of the VM shows that its socket has survived the reset of an established entry.
     fn disproves_reset(&self, flow: &Flow) -> bool {
         flow.tcp_flags & ACK != 0 && flow.remote_sequence.wrapping_sub(self.acknowledged).cast_signed() > 0

@@ -8,7 +8,7 @@ use az::WrappingAs;
 use epochwall_flow_log::{FlowEvent, FlowRecord, FlowWriter};
 use epochwall_policy::{Action, Id};
 
-use super::log_selection::{LogSelector, LoggedVerdict, may_be_logged};
+use super::log_selection::{LogSelector, LoggedVerdict, has_logging, may_be_logged};
 use super::policies::Query;
 use super::{BATCH_SIZE, Context, VmState};
 use crate::verdict::Verdict;
@@ -59,8 +59,12 @@ impl FlowRecorder {
     fn adopt_owner(&mut self, gate: &Gate) {
         if self.owner.as_ref().is_none_or(|(tenant, epoch)| (tenant, *epoch) != (&gate.tenant, gate.epoch)) {
             self.owner = Some((gate.tenant.clone(), gate.epoch));
-            (self.recent_flows, self.entry_digests) = Default::default();
+            self.forget_verdicts();
         }
+    }
+
+    fn forget_verdicts(&mut self) {
+        (self.recent_flows, self.entry_digests) = Default::default();
     }
 
     /// Returns whether the digest has changed.
@@ -108,12 +112,38 @@ impl VmState {
         verdicts: impl IntoIterator<Item = Verdict>,
     ) {
         if self.flow_recorder.is_some() && queries.iter().any(|query| may_be_logged(context.gate, query)) {
-            self.record_decisions(context, queries, &ArrayVec::<_, BATCH_SIZE>::from_iter(verdicts));
+            self.record_decisions(context, queries, &ArrayVec::<_, BATCH_SIZE>::from_iter(verdicts), FlowEvent::New, 0);
         }
     }
 
+    /// Logs the resolved `query`, which has forwarded a packet in an adoption.
+    pub(super) fn log_adoption(
+        &mut self,
+        context: &Context<'_>,
+        query: &Query<'_>,
+        event: FlowEvent,
+        is_assumed: bool,
+    ) {
+        self.record_decisions(context, std::slice::from_ref(query), &[Verdict::Forward], event, is_assumed.into());
+    }
+
+    /// Forgets what was logged if `gate` logs nothing, because no pass then notes the verdicts that change.
+    pub fn follow_logging(&mut self, gate: &Gate) {
+        if let Some(recorder) = self.flow_recorder.as_deref_mut().filter(|_| !has_logging(gate)) {
+            recorder.forget_verdicts();
+        }
+    }
+
+    /// `assumed` is as in [`LogSelector::select_verdicts`].
     #[inline(never)]
-    fn record_decisions(&mut self, context: &Context<'_>, queries: &[Query<'_>], verdicts: &[Verdict]) {
+    fn record_decisions(
+        &mut self,
+        context: &Context<'_>,
+        queries: &[Query<'_>],
+        verdicts: &[Verdict],
+        event: FlowEvent,
+        assumed: u64,
+    ) {
         let (&Context { gate, nic, now, .. }, Some(recorder)) = (context, self.flow_recorder.as_deref_mut()) else {
             return;
         };
@@ -130,7 +160,7 @@ impl VmState {
         let get_drop_reason =
             |index: usize| if let Verdict::Drop(reason) = verdicts[index] { Some(reason) } else { None };
         let mut opened_indexes = ArrayVec::<u32, BATCH_SIZE>::new();
-        selector.select_verdicts(gate, queries, get_drop_reason, |index, verdict| {
+        selector.select_verdicts(gate, queries, assumed, get_drop_reason, |index, verdict| {
             let (query, digest, store) = (&queries[index], hasher.hash_one(verdict), &self.connections);
             let may_have_opened = verdicts[index] == Verdict::Forward && query.get_entry_action() == Action::Allow;
             let entry_index = may_have_opened.then(|| store.find(query.key, store.hash_key(query.key), now)).flatten();
@@ -141,7 +171,7 @@ impl VmState {
                 None => recent_flows.insert(digest),
             };
             if is_first && writer.admit_record(&gate.tenant, &gate.vm, Duration::from_millis(now)) {
-                let record = verdict.to_record(gate, query, FlowEvent::New, nic.cloned());
+                let record = verdict.to_record(gate, query, event, nic.cloned());
                 pending.push((record, entry_index.map(|index| (index, to_entry_digest(digest)))));
             }
         });

@@ -2,7 +2,7 @@
 //! are idle, or that only the kernel forwards.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use epochwall_flow_log::{FlowEvent, FlowRecord};
@@ -10,9 +10,10 @@ use epochwall_policy::{Action, Id};
 
 use super::BATCH_SIZE;
 use super::inspection::Judge;
-use super::log_selection::LogSelector;
+use super::log_selection::{LogSelector, has_logging};
 use crate::clock::read_table_time;
-use crate::{DropReason, Gate};
+use crate::mask::select_bits;
+use crate::{ConnectionTable, DropReason, Gate};
 
 /// A turn ends with the first part that exceeds either.
 const MAX_TURN_TIME: Duration = Duration::from_millis(2);
@@ -70,14 +71,15 @@ impl Pass {
             self = Self::new(gate, self.next_index).ok_or(())?;
         }
         let (gate, mut verdicts) = (&self.judge.gate, Vec::with_capacity(entries.len()));
-        entries.retain(|entry| !entry.has_former_tenant && self.judge.has_nic(entry));
+        entries.retain(|entry| !entry.has_former_tenant && self.judge.is_reachable(entry));
         for entries in entries.chunks(BATCH_SIZE) {
             let (queries, start) = (self.judge.judge_entries(entries), verdicts.len());
             verdicts.extend(entries.iter().map(|entry| (entry.index, None)));
             let get_drop_reason = |index: usize| {
                 (queries[index].get_entry_action() == Action::Deny).then_some(DropReason::ConnectionRevoked)
             };
-            self.selector.select_verdicts(gate, &queries, get_drop_reason, |index, verdict| {
+            let assumed = select_bits(entries, |entry| entry.has_assumed_origin || entry.is_origin_undecided);
+            self.selector.select_verdicts(gate, &queries, assumed, get_drop_reason, |index, verdict| {
                 verdicts[start + index].1 = Some((verdict, (queries[index], &entries[index])));
             });
         }
@@ -97,6 +99,8 @@ pub struct FlowScanner {
     /// The key of each VM at the start of its last pass.
     keys: BTreeMap<Id, ScanKey>,
     passes: std::collections::VecDeque<Pass>,
+    /// The table of each VM that has had a pass since its gate last logged nothing.
+    scanned_tables: BTreeMap<Id, Weak<ConnectionTable>>,
 }
 
 impl FlowScanner {
@@ -131,9 +135,19 @@ impl FlowScanner {
                 && let Some(pass) = gates.get_open_gate(vm.as_str()).and_then(|gate| Pass::new(gate, 0))
             {
                 started_key = Some(ScanKey::new(&pass.judge.gate));
+                self.scanned_tables.insert(vm.clone(), Arc::downgrade(&pass.judge.gate.connections));
                 self.passes.push_back(pass);
             }
             self.keys.extend(started_key.map(|key| (vm, key)));
         }
+        // An edit of a policy can end the logging without a call of `record_open_gate`.
+        self.scanned_tables.retain(|vm, table| {
+            if self.keys.contains_key(vm) {
+                return true;
+            }
+            let Some(gate) = gates.get_open_gate(vm.as_str()) else { return table.strong_count() > 0 };
+            gate.connections.access_state(|state| state.follow_logging(&gate));
+            has_logging(&gate)
+        });
     }
 }

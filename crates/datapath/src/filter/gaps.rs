@@ -190,6 +190,16 @@ impl VmState {
         indexes.any(|index| {
             let entry = store.get(index);
             let is_replaceable = entry.is_closed() || is_revoked && store.is_replaceable(index, now);
+            if entry.has_assumed_origin() {
+                let mut reverse = [Query::new(&entry.key, reverse_direction(entry.get_origin()))];
+                PolicyTracker::from_gate(gate).inspect(|policies| drop(policies.classify(gate, &mut reverse)));
+                let is_denied = reverse[0].get_action() == Some(Action::Deny);
+                return if entry.get_origin() == origin {
+                    !is_replaceable && (is_revoked || !is_denied)
+                } else {
+                    is_denied
+                };
+            }
             // An entry with both origins passes only what each direction's own rule allows.
             if entry.has_both_origins() { is_revoked } else { entry.get_origin() == origin && !is_replaceable }
         })

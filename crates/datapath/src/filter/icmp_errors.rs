@@ -1,6 +1,6 @@
 //! The ICMP errors that pass without a rule of their own, because they quote a permitted flow.
 
-use epochwall_policy::Action;
+use epochwall_policy::{Action, protocol};
 
 use super::policies::Query;
 use super::{Context, VmState};
@@ -19,16 +19,18 @@ impl VmState {
         quoted_key: &FlowKey,
     ) -> bool {
         let is_permitted = self.is_connection_permitted(context, quoted_key)
-            || is_path_mtu_error(error_key, context) && self.is_stateless_flow(context, quoted_key);
+            || is_path_mtu_error(error_key, context) && self.is_untracked_flow(context, quoted_key);
         is_permitted && self.find_named_denial(context.gate, error_key, context.direction).is_none()
     }
 
-    /// Whether a rule forwards the quoted packet, and `allow-stateless` matches one of its flow's directions.
-    fn is_stateless_flow(&self, context: &Context<'_>, key: &FlowKey) -> bool {
+    /// Whether a rule forwards the quoted packet, and its flow needs no entry: `allow-stateless` matches one of its directions, or
+    /// it is a TCP connection without an entry that `allow` rules forward in both.
+    fn is_untracked_flow(&self, context: &Context<'_>, key: &FlowKey) -> bool {
         let mut queries = [reverse_direction(context.direction), context.direction].map(|side| Query::new(key, side));
         self.policies.classify(context.gate, &mut queries);
         let actions = queries.map(|query| query.get_entry_action());
         actions[0] != Action::Deny && actions.contains(&Action::AllowStateless)
+            || key.get_protocol() == protocol::TCP && actions == [Action::Allow; 2]
     }
 }
 

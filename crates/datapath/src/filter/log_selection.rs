@@ -27,6 +27,9 @@ pub(super) fn may_be_logged(gate: &Gate, query: &Query<'_>) -> bool {
     query.is_observed() || policy.map_or(gate.identity.logs_drops(), |(_, index)| index.get_logged_rules().is_some())
 }
 
+/// The `reason` of an `allow` record whose direction an adoption has guessed.
+const UNKNOWN_OPENER: &str = "unknown_opener";
+
 /// A verdict that is logged. Equal values need only one record.
 #[derive(Clone, Copy, Hash)]
 pub(super) struct LoggedVerdict<'a> {
@@ -36,16 +39,17 @@ pub(super) struct LoggedVerdict<'a> {
     drop_reason: Option<DropReason>,
     /// The policy, and the fingerprint of its rule.
     rule: Option<(&'a Id, u64)>,
+    /// `None` unless the rule has `log`.
+    rule_id: Option<&'a Id>,
+    has_assumed_origin: bool,
 }
 
 impl LoggedVerdict<'_> {
     /// `query` and `gate` are those of [`LogSelector::select_verdicts`]. The record has no time yet.
     pub fn to_record(self, gate: &Gate, query: &Query<'_>, event: FlowEvent, nic: Option<Id>) -> FlowRecord {
         let position = usize::from(query.policy_position);
-        let name_rule = |(_, fingerprint)| {
-            let id = gate.policies[position].1.get_logged_rules().and_then(|rules| rules.find_id(fingerprint));
-            id.cloned().map_or(RuleName::Fingerprint(fingerprint), RuleName::Id)
-        };
+        let name_rule =
+            |(_, fingerprint)| self.rule_id.cloned().map_or(RuleName::Fingerprint(fingerprint), RuleName::Id);
         FlowRecord {
             unix_time_ms: 0,
             event,
@@ -55,7 +59,7 @@ impl LoggedVerdict<'_> {
             direction: self.direction,
             header: self.key.to_header(self.direction),
             verdict: self.verdict,
-            reason: self.drop_reason.map(DropReason::as_str),
+            reason: self.drop_reason.map(DropReason::as_str).or(self.has_assumed_origin.then_some(UNKNOWN_OPENER)),
             policy: self.rule.map(|(policy, _)| (gate.tiers.get_tier(position), policy.clone())),
             rule: self.rule.map(name_rule),
             version: gate.version,
@@ -81,12 +85,13 @@ impl LogSelector {
     }
 
     /// Calls `visit` with the index of each of the resolved `queries` that is logged. `get_drop_reason` returns for such
-    /// an index why the filter drops the flow, if it does.
+    /// an index why the filter drops the flow, if it does. The queries in the mask `assumed` are of an assumed origin.
     #[inline]
     pub fn select_verdicts<'a>(
         &self,
         gate: &'a Gate,
         queries: &[Query<'a>],
+        assumed: u64,
         get_drop_reason: impl Fn(usize) -> Option<DropReason>,
         mut visit: impl FnMut(usize, LoggedVerdict<'a>),
     ) {
@@ -102,7 +107,10 @@ impl LogSelector {
         }
         for (index, (query, logged_rule)) in queries.iter().zip(logged_rules).enumerate() {
             let is_unmatched = query.outcome == Outcome::default();
-            if logged_rule.is_none() && !(is_unmatched && gate.identity.logs_drops()) && !query.is_observed() {
+            let has_assumed_origin =
+                assumed >> index & 1 == 1 && !query.is_observed() && get_drop_reason(index).is_none();
+            let is_always_logged = query.is_observed() || has_assumed_origin;
+            if !(logged_rule.is_some() || is_unmatched && gate.identity.logs_drops() || is_always_logged) {
                 continue;
             }
             let (verdict, drop_reason) = match get_drop_reason(index) {
@@ -112,7 +120,11 @@ impl LogSelector {
                 None => (FlowVerdict::WouldDrop, Some(DropReason::DeniedByRule)),
             };
             let rule = query.get_rule(gate).map(|(policy, fingerprint)| (policy, logged_rule.unwrap_or(fingerprint)));
-            visit(index, LoggedVerdict { key: query.key, direction: query.direction, verdict, drop_reason, rule });
+            let rule_id = rule.and_then(|(_, fingerprint)| {
+                gate.policies[usize::from(query.policy_position)].1.get_logged_rules()?.find_id(fingerprint)
+            });
+            let (key, direction) = (query.key, query.direction);
+            visit(index, LoggedVerdict { key, direction, verdict, drop_reason, rule, rule_id, has_assumed_origin });
         }
     }
 }

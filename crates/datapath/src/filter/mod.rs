@@ -2,6 +2,7 @@
 
 mod addresses;
 mod adoption;
+mod assumed_origins;
 mod caching;
 mod connection_lists;
 mod control;
@@ -20,11 +21,13 @@ mod marking;
 mod named_denials;
 mod policies;
 mod preview;
+mod reused_entries;
 mod revocations;
 mod saved_state;
 mod set_indexing;
 mod set_versions;
 mod tracking;
+mod untracked;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -36,7 +39,7 @@ pub use adoption::{AdoptionError, AdoptionStatus};
 use arrayvec::ArrayVec;
 pub use connection_lists::{CopyRange, JudgedConnection, TableCopy};
 use control::{ControlCheck, may_be_control_message};
-use epochwall_policy::{Direction, NicIdentity, protocol};
+use epochwall_policy::{Action, Direction, NicIdentity, protocol};
 pub use explain::{Decision, Prediction, predict_verdict};
 pub(crate) use flow_events::FlowRecorder;
 pub use flow_scan::{FlowScanner, OpenGates, ScanKey};
@@ -48,9 +51,10 @@ use policies::{PolicyTracker, Query};
 pub use preview::CutConnections;
 pub use saved_state::SavedFilterState;
 use tracking::Packet;
+use untracked::UntrackedConnections;
 
 use crate::connections::ConnectionStore;
-use crate::flow::{compute_connection_tag, has_distinct_tag, orient_pair};
+use crate::flow::{FlowKey, compute_connection_tag, has_distinct_tag, orient_pair, reverse_direction};
 use crate::frame::{
     Content, Datagram, ETHER_TYPE_OFFSET, Fragment, Frame, ether_type, parse_flow, parse_frame, parse_quoted_key,
     virtio,
@@ -125,6 +129,9 @@ pub(crate) struct VmState {
     pub flow_recorder: Option<Box<FlowRecorder>>,
     fragments: FragmentTracker,
     adoptions: Adoptions,
+    untracked: UntrackedConnections,
+    /// By entry index, the guest's initial sequence number in the last connection that has reused the entry.
+    reusing_sequences: foldhash::HashMap<u32, u32>,
     first_gate: Option<Box<gaps::FirstGate>>,
     /// By NIC, because each is on a link of its own. The primary NIC has the empty key.
     link_histories: BTreeMap<String, LinkHistory>,
@@ -143,6 +150,8 @@ impl VmState {
             flow_recorder: None,
             fragments: FragmentTracker::default(),
             adoptions: Adoptions::default(),
+            untracked: UntrackedConnections::default(),
+            reusing_sequences: Default::default(),
             first_gate: None,
             link_histories: BTreeMap::new(),
             revocation_budget: 0,
@@ -360,7 +369,11 @@ impl VmState {
             }
             _ => None,
         };
-        let rule = packet.as_ref().filter(|_| reason == DropReason::DeniedByRule).and_then(|(flow, extensions)| {
+        let has_rule = matches!(reason, DropReason::DeniedByRule | DropReason::ConnectionRevoked);
+        let rule = packet.as_ref().filter(|_| has_rule).and_then(|(flow, extensions)| {
+            if reason == DropReason::ConnectionRevoked {
+                return self.find_revoking_denial(gate, &flow.key, direction, now)?.get_rule(gate);
+            }
             if let Some(denial) = self.find_extension_denial(gate, flow, *extensions, direction, now) {
                 return denial.get_rule(gate);
             }
@@ -378,6 +391,24 @@ impl VmState {
             policy: rule.map(|(policy, _)| policy.clone()),
             rule_fingerprint: rule.map(|(_, fingerprint)| fingerprint),
         });
+    }
+
+    /// Returns the `deny` rule that cuts the connection of a packet in `direction`, or `None` if it merely lacks a rule.
+    fn find_revoking_denial<'a>(
+        &self,
+        gate: &Gate,
+        key: &'a FlowKey,
+        direction: Direction,
+        now: u64,
+    ) -> Option<Query<'a>> {
+        let entry =
+            self.connections.find(key, self.connections.hash_key(key), now).map(|index| self.connections.get(index));
+        // Without an entry, the packet was taken for a reply.
+        let origin = entry.map_or(reverse_direction(direction), |entry| entry.get_origin());
+        let mut queries = [origin, reverse_direction(origin)].map(|side| Query::new(key, side));
+        let queries = &mut queries[..if entry.is_some_and(|entry| !entry.has_both_origins()) { 1 } else { 2 }];
+        self.policies.classify(gate, queries);
+        queries.iter().find(|query| query.get_action() == Some(Action::Deny)).copied()
     }
 
     pub fn get_counters(&self) -> VmCounters {

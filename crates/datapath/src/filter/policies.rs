@@ -33,7 +33,7 @@ use super::set_versions::SetVersions;
 use crate::connections::{ConnectionStore, Entry};
 use crate::flow::FlowKey;
 use crate::mask::{iter_bits, select_bits};
-use crate::rule_hits::RuleHits;
+use crate::rule_hits::{DetachedHits, RuleHits};
 use crate::{Gate, Tiers};
 
 /// The policy position of a packet that no rule matches, and of an entry that is not allowed or is marked.
@@ -87,6 +87,11 @@ impl<'a> Query<'a> {
     #[inline(always)]
     pub fn is_observed(&self) -> bool {
         self.is_observed
+    }
+
+    /// Whether a `deny` rule matches, also one that observe mode suspends.
+    pub fn has_denial(&self) -> bool {
+        self.outcome.get_action() == Some(Action::Deny)
     }
 
     /// Whether the result is a drop that no fleet or operator rule has decided.
@@ -160,6 +165,7 @@ pub(crate) struct PolicyTracker {
     /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
     search_limit: usize,
     pub(super) enforcement: EnforcementHistory,
+    pub detached_hits: DetachedHits,
 }
 
 impl PolicyTracker {
@@ -263,6 +269,12 @@ impl PolicyTracker {
                 state.hits = previous.remove(position).hits;
             }
             state.hits.adopt_index(index);
+        }
+        let has_detachment = !previous.is_empty();
+        previous.into_iter().for_each(|state| self.detached_hits.add_policy(state.id, state.hits));
+        if has_detachment && self.detached_hits.is_full() || self.policies.iter().any(|state| state.hits.is_full()) {
+            self.clear_hits();
+            self.detached_hits.record_restart();
         }
         self.tiers = gate.tiers;
         let was_observed = std::mem::replace(&mut self.identity, gate.identity.clone()).is_observed();
@@ -482,9 +494,11 @@ impl PolicyTracker {
 
     pub fn clear_hits(&mut self) {
         self.policies.iter_mut().for_each(|state| state.hits = RuleHits::default());
+        self.detached_hits.clear_hits();
     }
 
     pub fn copy_hits(&self, policy: &Id) -> Option<RuleHits> {
-        self.policies.iter().filter(|state| state.id == *policy).map(|state| state.hits.clone()).reduce(RuleHits::merge)
+        let attached_hits = self.policies.iter().filter(|state| state.id == *policy).map(|state| state.hits.clone());
+        attached_hits.chain(self.detached_hits.copy_hits(policy)).reduce(RuleHits::merge)
     }
 }

@@ -9,6 +9,7 @@ use super::VmState;
 use super::fragments::SavedDatagram;
 use super::link_history::LinkHistory;
 use super::revocations::EnforcementHistory;
+use super::untracked::UntrackedConnections;
 
 /// Its times are those of this host's clock.
 #[derive(Serialize, Deserialize)]
@@ -16,14 +17,18 @@ pub struct SavedFilterState {
     datagrams: Vec<SavedDatagram>,
     link_histories: BTreeMap<String, LinkHistory>,
     enforcement: Extension<EnforcementHistory, { tags::SAVED_ENFORCEMENT }>,
+    untracked: Extension<UntrackedConnections, { tags::SAVED_UNTRACKED_CONNECTIONS }>,
 }
 
 impl VmState {
     pub fn save_filter_state(&self, now: u64) -> SavedFilterState {
+        let mut untracked = self.untracked.clone();
+        untracked.adoption_end_time = untracked.adoption_end_time.max(self.adoptions.get_end_time());
         SavedFilterState {
             datagrams: self.fragments.save_datagrams(now),
             link_histories: self.link_histories.clone(),
             enforcement: Extension::new(self.policies.enforcement.clone()),
+            untracked: Extension::new(untracked),
         }
     }
 
@@ -32,5 +37,6 @@ impl VmState {
         self.fragments.restore_datagrams(saved.datagrams);
         self.link_histories = saved.link_histories;
         self.policies.enforcement = saved.enforcement.0.unwrap_or_default();
+        self.untracked = saved.untracked.0.unwrap_or_default();
     }
 }

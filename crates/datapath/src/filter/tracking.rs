@@ -129,7 +129,12 @@ impl VmState {
 
     #[inline(always)]
     fn forward_packet(&mut self, context: &Context<'_>, packet: &Packet, entry_index: u32, verdicts: &mut [Verdict]) {
-        self.connections.follow_local_syn(&packet.flow, context.direction);
+        if packet.flow.tcp_flags & SYN != 0 && context.direction == Direction::Egress {
+            self.connections.follow_local_syn(&packet.flow, context.direction);
+            if self.connections.get(entry_index).is_reused_by(&packet.flow) {
+                self.report_reused_entry(context, &packet.flow, entry_index);
+            }
+        }
         self.connections.record_packet(entry_index, &packet.flow, context.direction, context.now);
         verdicts[usize::from(packet.frame_index)] = Verdict::Forward;
     }
@@ -167,7 +172,7 @@ impl VmState {
             }
             let entry = self.connections.get_mut(entry_index);
             self.policies.stamp_entry(entry_index, entry, query);
-            if entry.has_both_origins() {
+            if entry.has_both_origins() && !self.judge_assumed_origin(context.gate, entry_index) {
                 let reverse = reverse_direction(query.direction);
                 let reverse_action = self.policies.classify_origin(context.gate, query.key, reverse);
                 let outdated_version = self.connections.get_outdated_version(entry_index);
@@ -209,7 +214,13 @@ impl VmState {
             if has_gap { self.check_gaps(context, &packet.flow, own_action) } else { GapVerdict::Unaffected };
         match gap_verdict {
             GapVerdict::Revoked => return Verdict::Drop(DropReason::ConnectionRevoked),
-            GapVerdict::Unaffected if own_action != Action::Allow || !packet.flow.can_open => return Verdict::Forward,
+            GapVerdict::Unaffected if own_action != Action::Allow => return Verdict::Forward,
+            GapVerdict::Unaffected if !packet.flow.can_open => {
+                if context.direction == Direction::Egress {
+                    self.record_untracked_segment(context, &packet.flow);
+                }
+                return Verdict::Forward;
+            }
             _ => {}
         }
         let Some(entry_index) = self.open_connection(context, &packet.flow, packet.hash) else {

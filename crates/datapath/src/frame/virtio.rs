@@ -1,11 +1,11 @@
 //! The `virtio_net_hdr` that precedes each frame of a real port. It is forwarded unchanged, with the frame.
 
-use epochwall_policy::protocol;
+use epochwall_policy::{Direction, protocol};
 use etherparse::checksum::Sum16BitWords;
 
 use super::control::IGMP;
 use super::segmentation::is_tunnel_protocol;
-use super::{Content, Datagram, ETHERNET_HEADER_LENGTH, read_array};
+use super::{Content, Datagram, ETHERNET_HEADER_LENGTH, parse_frame, read_array};
 use crate::DropReason;
 use crate::flow::tcp_flag::ACK;
 
@@ -55,6 +55,34 @@ pub(super) fn parse_segmentation(header: &[u8; HEADER_LENGTH]) -> Option<Segment
     };
     let (segment_size, checksum_start) = (read_field(header, 4), read_field(header, 6));
     (header[0] & NEEDS_CHECKSUM != 0).then_some(Segmentation { protocol, segment_size, checksum_start })
+}
+
+/// Whether `message` stands for several packets, but has no deferred checksum. A NIC's driver has merged such a frame.
+#[inline(always)]
+pub(crate) fn is_merged_frame(message: &[u8]) -> bool {
+    matches!(*message, [flags, kind, ..] if flags & NEEDS_CHECKSUM == 0 && kind != NO_SEGMENTATION)
+}
+
+/// Returns a [merged](is_merged_frame) `message` with a deferred checksum, as a sender would have given it to its NIC.
+pub(crate) fn defer_merged_checksum(message: &[u8]) -> Option<Vec<u8>> {
+    let (header, frame) = message.split_first_chunk::<HEADER_LENGTH>()?;
+    let Content::Ip(datagram) = parse_frame(frame, Direction::Ingress, None).ok()?.content else { return None };
+    let offset = match datagram.protocol {
+        protocol::TCP => TCP_CHECKSUM_OFFSET,
+        protocol::UDP => UDP_CHECKSUM_OFFSET,
+        _ => return None,
+    };
+    let start = ETHERNET_HEADER_LENGTH + datagram.payload_offset;
+    let pseudo_header_sum = Sum16BitWords::new()
+        .add_slice(datagram.addresses.map(u128::to_be_bytes).as_flattened())
+        .add_2bytes([0, datagram.protocol])
+        .add_2bytes(u16::try_from(datagram.payload.len()).ok()?.to_be_bytes());
+    let mut deferred = create_checksum_header(start.try_into().ok()?, offset.try_into().ok()?);
+    deferred[1..6].copy_from_slice(&header[1..6]);
+    let mut output = [&deferred, frame].concat();
+    let field = output.get_mut(HEADER_LENGTH + start + offset..)?.first_chunk_mut()?;
+    *field = (!pseudo_header_sum.ones_complement()).to_ne_bytes();
+    Some(output)
 }
 
 /// Returns the header of one packet whose checksum at `start + offset` is deferred.

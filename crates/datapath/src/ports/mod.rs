@@ -6,7 +6,7 @@ pub(crate) mod device;
 mod held;
 pub(crate) mod isolation;
 pub(crate) mod kernel_device;
-mod offloads;
+pub(crate) mod offloads;
 pub(crate) mod port_id;
 #[cfg(feature = "test-tools")]
 pub(crate) mod probe;

@@ -1,5 +1,7 @@
 //! A running guest's connections get entries after its port is attached.
 
+mod unknown_openers;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,11 +87,25 @@ fn an_entry_is_evictable_until_the_peer_acknowledges_it() {
 }
 
 #[test]
-fn the_period_an_eviction_a_new_epoch_and_a_detachment_end_the_adoption() {
-    let endings: [fn(&mut TestVm); 4] = [
+fn the_period_an_eviction_a_move_and_a_detachment_end_the_adoption() {
+    let endings: [fn(&mut TestVm); 6] = [
         |vm| vm.advance_seconds(PERIOD.as_secs()),
         |vm| (1..4).for_each(|port| vm.assert_forwarded(&Packet::create_udp(FAMILIES[0], Egress, [port, 53], 0))),
-        TestVm::enter_next_epoch,
+        |vm| {
+            vm.gate.connections.record_closing_gate(&vm.gate);
+            vm.enter_next_epoch();
+        },
+        |vm| {
+            let mut other_host = TestVm::allow_everything();
+            other_host.connect(FAMILIES[0], Egress, [9, 80]);
+            vm.receive_table(&other_host);
+            vm.enter_next_epoch();
+        },
+        |vm| {
+            vm.gate.epoch += 1;
+            vm.gate.connections.mark_outdated(vm.gate.epoch);
+            vm.publish_same_version();
+        },
         |vm| vm.gate.connections.record_detachment(&vm.gate, None),
     ];
     for end_adoption in endings {
@@ -128,6 +144,7 @@ fn a_revoked_connection_from_after_the_attachment_is_not_adopted_once_its_entry_
     let [local, remote] = create_exchange(OUTBOUND_PORTS);
     vm.set_rules(&[allow_port(Egress, 0), allow_port(Ingress, 0)]);
     vm.assert_forwarded(&remote.with_flags(SYN));
+    vm.assert_forwarded(&local.with_flags(SYN | ACK));
     vm.set_rules(&[allow_port(Egress, 0)]);
     vm.advance_seconds(200);
     vm.assert_forwarded(&local);

@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use epochwall_flow_log::FlowVerdict;
 use epochwall_policy::Direction::{Egress, Ingress};
 
-use super::fixture::{TestVm, allow_port};
+use super::adoption::{create_exchange, start_adoption};
+use super::fixture::{TestVm, allow_port, create_identity};
 use super::frames::{FAMILIES, Packet};
+use crate::clock::TEST_TIME;
 use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
 use crate::{ConnectionState, CopyRange, Gate, TableCopy};
 
@@ -73,4 +75,64 @@ fn copy_for_a_tenant_has_no_connection_of_another() {
         let connections = copy_table(&vm, CopyRange { has_former_tenants, ..WHOLE_TABLE }).list_connections();
         assert_eq!(connections.len(), usize::from(has_former_tenants));
     }
+}
+
+fn is_complete(vm: &TestVm) -> bool {
+    TEST_TIME.set(Some(vm.pipeline.now));
+    copy_table(vm, WHOLE_TABLE).find_incomplete_reason().is_none()
+}
+
+#[test]
+fn copy_is_incomplete_during_an_adoption_also_after_a_takeover() {
+    let mut vm = start_adoption(TestVm::allow_everything());
+    assert!(!is_complete(&vm));
+    vm.reimport_filter_state();
+    assert!(!is_complete(&vm));
+    vm.advance_seconds(3600);
+    assert!(is_complete(&vm));
+}
+
+#[test]
+fn copy_is_incomplete_while_a_tcp_connection_passes_without_an_entry() {
+    let rules = [allow_port(Egress, 0), allow_port(Ingress, 22)];
+    for last_flags in [RST, FIN | ACK] {
+        let (mut vm, [local, remote]) = (TestVm::new(&rules), create_exchange([22, 40_000]));
+        // Neither a remote sender nor a connection without a way back counts.
+        [&remote, &create_exchange([40_000, 443])[0]].into_iter().for_each(|segment| vm.assert_forwarded(segment));
+        assert!(is_complete(&vm));
+        vm.assert_forwarded(&local);
+        vm.reimport_filter_state();
+        vm.advance_seconds(3600);
+        for rule_count in [2, 1, 2] {
+            vm.set_rules(&rules[..rule_count]);
+            assert_eq!(is_complete(&vm), rule_count == 1);
+        }
+        vm.assert_forwarded(&local.with_flags(last_flags));
+        vm.advance_seconds(120);
+        assert!(is_complete(&vm));
+    }
+}
+
+#[test]
+fn copy_for_a_tenant_is_incomplete_while_a_connection_of_another_passes() {
+    let mut vm = TestVm::allow_everything();
+    vm.connect(FAMILIES[0], Egress, [9, 80]);
+    vm.gate.connections.mark_former_tenant();
+    assert!(!is_complete(&vm));
+    assert_eq!(copy_table(&vm, CopyRange { has_former_tenants: true, ..WHOLE_TABLE }).find_incomplete_reason(), None);
+    vm.set_rules(&[]);
+    assert!(is_complete(&vm));
+}
+
+#[test]
+fn list_omits_the_connections_of_a_removed_address_but_not_those_of_a_multicast_group() {
+    let mut vm = TestVm::allow_everything();
+    FAMILIES.into_iter().for_each(|ends| drop(vm.connect(ends, Ingress, [9, 22])));
+    vm.assert_forwarded(&Packet::create_udp(["239.1.1.1", FAMILIES[0][1]], Ingress, [9, 5000], 0));
+    let mut identity = create_identity();
+    identity.addresses.remove(0);
+    vm.set_identity(identity);
+    let connections = copy_table(&vm, WHOLE_TABLE).list_connections();
+    let destinations = Vec::from_iter(connections.iter().map(|row| row.header.destination.to_string()));
+    assert_eq!(destinations, [FAMILIES[1][0], "239.1.1.1"]);
 }

@@ -306,3 +306,49 @@ fn packet_is_logged_exactly_if_a_logged_rule_is_among_its_best_matches() {
     }
     assert!(logged_count > 1000, "{logged_count}");
 }
+
+#[test]
+fn connection_is_reported_again_after_its_vm_has_logged_nothing() {
+    let mut log = TestLog::new(100);
+    let mut vm = log.create_vm(&[]);
+    set_observed(&mut vm, true);
+    vm.connect(FAMILIES[0], Ingress, [9, 22]);
+    assert_eq!(log.take_lines(&vm.gate), ["New 22 WouldDrop -"]);
+    [false, true].into_iter().for_each(|is_observed| set_observed(&mut vm, is_observed));
+    assert_eq!(log.take_lines(&vm.gate), ["Existing 22 WouldDrop -"]);
+    set_observed(&mut vm, false);
+
+    // An edit of a policy replaces only its index.
+    let rule = set_log(allow_port(Ingress, 22));
+    let renamed_rule = Rule { id: create_id("renamed"), ..rule.clone() };
+    for rules in [vec![rule.clone()], vec![], vec![rule], vec![renamed_rule]] {
+        let expected = Vec::from_iter(rules.iter().map(|rule| format!("Existing 22 Allow {}", rule.id)));
+        vm.gate.policies[0].1 = Arc::new(PolicyIndex::build(&RuleSet::from_rules(rules).unwrap()));
+        vm.gate.version += 1;
+        assert_eq!(log.take_lines(&vm.gate), expected);
+    }
+}
+
+#[test]
+fn each_connection_that_reuses_an_established_entry_has_one_record_and_one_hit() {
+    for origin in [Ingress, Egress] {
+        let (mut log, rules) = (TestLog::new(100), [set_log(allow_port(origin, 2049))]);
+        let mut vm = log.create_vm(&rules);
+        for number in [1u32 << 20, 2 << 20, 3 << 20] {
+            let segment = Packet::create_tcp(FAMILIES[0], origin, [900, 2049], ACK);
+            let set_numbers = |packet: Packet, sequence: u32| {
+                packet.with_bytes(4, &sequence.to_be_bytes()).with_bytes(8, &(number + 1).to_be_bytes())
+            };
+            let syn = set_numbers(segment.with_flags(SYN), number);
+            let answer = set_numbers(segment.to_reply().with_flags(SYN | ACK), number);
+            let acknowledgement = set_numbers(segment, number + 1);
+            [&syn, &syn, &answer, &answer, &acknowledgement, &answer]
+                .into_iter()
+                .for_each(|packet| vm.assert_forwarded(packet));
+            assert_eq!(log.take_lines(&vm.gate), [format!("New 2049 Allow {}", rules[0].id)]);
+        }
+        let hits =
+            vm.gate.connections.get_rule_hits(&create_id("policy"), &RuleSet::from_rules(rules.to_vec()).unwrap());
+        assert_eq!(hits, [(rules[0].id.clone(), 3)]);
+    }
+}

@@ -1,5 +1,5 @@
-use epochwall_policy::Direction::Ingress;
-use epochwall_policy::{Action, RuleSet};
+use epochwall_policy::Direction::{Egress, Ingress};
+use epochwall_policy::{Action, Rule, RuleSet};
 
 use super::fixture::{TestVm, allow_port, create_id, create_rule};
 use super::frames::{FAMILIES, Packet};
@@ -72,5 +72,44 @@ fn late_entries_of_a_former_tenant_are_marked_at_their_import() {
         }
         let counters = target.gate.connections.get_counters();
         assert_eq!((counters.connections, counters.former_tenant_connections), (1, u64::from(has_former_tenant)));
+    }
+}
+
+#[test]
+fn rule_hits_survive_a_detachment_of_their_policy_and_a_new_priority() {
+    let rule = allow_port(Ingress, 22);
+    let mut vm = TestVm::new(std::slice::from_ref(&rule));
+    let get_hits = |vm: &TestVm, rules: &[Rule]| {
+        vm.gate.connections.get_rule_hits(&create_id("policy"), &RuleSet::from_rules(rules.to_vec()).unwrap())
+    };
+    vm.connect(FAMILIES[0], Ingress, [9, 22]);
+    vm.gate.policies.clear();
+    vm.publish_gate();
+    vm.assert_dropped(&Packet::create_udp(FAMILIES[0], Ingress, [9, 23], 0), NoMatchingRule);
+    vm.set_rules(std::slice::from_ref(&rule));
+    assert_eq!(get_hits(&vm, std::slice::from_ref(&rule)), [(rule.id.clone(), 1)]);
+    let rules =
+        [Rule { priority: 70_000, ..rule.clone() }, Rule { id: create_id("shadowed"), priority: 80_000, ..rule }];
+    vm.set_rules(&rules);
+    vm.connect(FAMILIES[0], Ingress, [10, 22]);
+    assert_eq!(get_hits(&vm, &rules), [(rules[0].id.clone(), 2)]);
+    assert_eq!(vm.gate.connections.get_hit_restart_unix_time_ms(), 0);
+    vm.gate.connections.mark_former_tenant();
+    assert_eq!(get_hits(&vm, &rules), []);
+}
+
+#[test]
+fn the_drop_log_names_the_rule_that_denies_the_first_packet_of_a_revoked_connection() {
+    let [denial, reply_denial] = [(Ingress, 22), (Egress, 9)].map(|(side, port)| create_rule(side, Action::Deny, port));
+    let mut vm = TestVm::new(&[allow_port(Ingress, 22)]);
+    let segments = vm.connect(FAMILIES[0], Ingress, [9, 22]);
+    let fingerprint = epochwall_classifier::iter_fingerprints(&denial).next();
+    for (rule, expected) in [(reply_denial, None), (denial, fingerprint)] {
+        vm.set_rules(&[rule]);
+        for segment in &segments {
+            vm.assert_dropped(segment, ConnectionRevoked);
+            let record = vm.gate.connections.get_drop_log().pop().unwrap();
+            assert_eq!((record.policy.is_some(), record.rule_fingerprint), (expected.is_some(), expected));
+        }
     }
 }

@@ -240,7 +240,7 @@ fn only_a_fleet_or_operator_denial_of_its_sender_stops_an_icmp_error() {
 }
 
 #[test]
-fn path_mtu_errors_pass_when_they_quote_a_stateless_flow() {
+fn path_mtu_errors_pass_when_they_quote_a_flow_without_an_entry() {
     let create_stateless_rule = |direction, port| super::fixture::create_rule(direction, Action::AllowStateless, port);
     for (ends, [mtu_error, other_error]) in FAMILIES.into_iter().zip([[[3, 4], [3, 3]], [[2, 0], [1, 4]]]) {
         let reply = Packet::create_tcp(ends, Egress, [443, 40_000], ACK);
@@ -249,6 +249,8 @@ fn path_mtu_errors_pass_when_they_quote_a_stateless_flow() {
             (vec![create_stateless_rule(Ingress, 443), allow_port(Egress, 0)], true),
             (vec![create_stateless_rule(Ingress, 443)], false),
             (vec![allow_port(Egress, 0)], false),
+            (vec![allow_port(Ingress, 443), allow_port(Egress, 40_000)], true),
+            (vec![allow_port(Ingress, 443)], false),
         ] {
             let mut vm = TestVm::new(&rules);
             assert_eq!(vm.send_packet(&create_router_error(ends, mtu_error, &reply)) == Verdict::Forward, is_forwarded);

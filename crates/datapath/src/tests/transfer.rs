@@ -414,3 +414,19 @@ fn a_repeated_copy_removes_a_connection_whose_end_a_failed_link_has_lost() {
     target.assert_dropped(&reply, NoMatchingRule);
     target.assert_forwarded(&next_reply);
 }
+
+#[test]
+fn moved_udp_flow_keeps_the_time_of_its_first_reply() {
+    for (delay_seconds, is_stream) in [(1, false), (2, true)] {
+        let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 53)]));
+        let query = Packet::create_udp(FAMILIES[0], Egress, [9, 53], 0);
+        [&query, &query.to_reply()].into_iter().for_each(|packet| source.assert_forwarded(packet));
+        source.advance_seconds(delay_seconds);
+        target.pipeline.now = source.pipeline.now;
+        crate::clock::TEST_TIME.set(Some(source.pipeline.now));
+        target.receive_table(&source);
+        target.assert_forwarded(&query);
+        target.advance_seconds(100);
+        assert_eq!(target.send_packet(&query.to_reply()) == Verdict::Forward, is_stream);
+    }
+}

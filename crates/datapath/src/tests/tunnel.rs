@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use super::frames::{FAMILIES, Packet, build_ethernet, get_octets};
 use crate::flow::tcp_flag::{ACK, FIN};
 use crate::frame::segmentation::OffloadedFrame;
+use crate::ports::offloads::Offloads;
 
 const SEGMENT_SIZE: usize = 1001;
 const PUSH: u8 = 0x08;
@@ -176,4 +177,33 @@ fn damaged_headers_never_panic_or_change_the_outer_addresses() {
         }
     }
     assert!(segmented_count > 10_000, "{segmented_count}");
+}
+
+#[test]
+fn merged_frame_without_a_deferred_checksum_is_transmitted_with_valid_checksums() {
+    let data: Vec<u8> = SmallRng::seed_from_u64(2).random_iter().take(2 * SEGMENT_SIZE + 77).collect();
+    for tunnel in Tunnel::iter_all().filter(|tunnel| matches!(tunnel.encapsulation, Encapsulation::IpInIp)) {
+        // Removing the outer IP header leaves a plain frame.
+        let outer_length = if tunnel.outer_ends == FAMILIES[0] { 20 } else { 40 };
+        let build_frame = |index, data: &[u8], is_deferred| {
+            let ether_type = if tunnel.inner_ends == FAMILIES[0] { 0x0800 } else { 0x86dd };
+            build_ethernet(ether_type, &tunnel.build_frame(index, ACK, data, is_deferred)[14 + outer_length..])
+        };
+        let mut header = tunnel.build_message(&data, SEGMENT_SIZE)[..10].to_vec();
+        (header[0], header[1]) = (2, header[1] & 0x7f);
+        header[6..].fill(0);
+        let message = [header, build_frame(0, &data, false)].concat();
+        let create_offloads =
+            |has_tso| Offloads::Negotiated { checksum: true, tcp_ipv4: has_tso, tcp_ipv6: has_tso, ecn: false };
+
+        let (bytes, packet_length) = create_offloads(false).convert_frame(&message).unwrap();
+        let expected = data.chunks(SEGMENT_SIZE).enumerate().map(|(index, data)| build_frame(index, data, false));
+        assert!(bytes.chunks(packet_length).map(write_deferred_checksum).eq(expected), "{tunnel:?}");
+
+        let offloads = if tunnel.protocol == UDP { Offloads::Kernel } else { create_offloads(true) };
+        assert!(!offloads.accepts_frame(&message));
+        let (bytes, _) = offloads.convert_frame(&message).unwrap();
+        assert!(offloads.accepts_frame(&bytes));
+        assert_eq!(bytes[10..], build_frame(0, &data, true));
+    }
 }

@@ -331,6 +331,8 @@ impl ConnectionStore {
                 protocol::TCP if self.find_reversed_entries(entry.key, entry.get_origin()).next().is_some() => {
                     stamp::FORWARD << reverse
                 }
+                // A SYN-ACK may start another connection, which needs a flow record.
+                protocol::TCP if entry.flags & ESTABLISHED != 0 => stamp::FORWARD << reverse,
                 protocol::TCP => (stamp::FORWARD | stamp::FORWARD_SYN_ACK) << reverse,
                 // The time of the first reply decides when the flow becomes a stream.
                 _ if entry.flags & ANSWERED == 0 => 0,

@@ -101,16 +101,34 @@ fn an_available_index_beyond_the_ring_stops_the_queue_until_it_is_valid() {
 fn an_offload_header_that_disagrees_with_its_frame_does_not_reach_a_driver() {
     let mut link = Link::new(OFFLOADS | MERGED_BUFFERS, OFFLOADS);
     link.guest.add_receive_buffers(10, 4096);
-    // No checksum flag, UDP fragmentation, an unknown kind, no segment size, and a checksum start and offset too late.
-    for (offset, bytes) in [(0, &[0][..]), (1, &[3]), (1, &[9]), (4, &[0, 0]), (6, &[60, 0]), (8, &[0, 0x7f])] {
+    // UDP fragmentation, an unknown kind, no segment size, and a checksum start and offset too late.
+    for (offset, bytes) in [(1, &[3][..]), (1, &[9]), (4, &[0, 0]), (6, &[60, 0]), (8, &[0, 0x7f])] {
         let mut message = build_offloaded_segment(&[7; 3000], 1448);
         message[offset..][..bytes.len()].copy_from_slice(bytes);
         link.uplink.send_message(&message);
     }
+    // TCP segmentation inside a datagram that is no tunnel.
+    let mut header = build_offloaded_segment(&[], 1448)[..12].to_vec();
+    header[6] = 104;
+    link.uplink.send_message(&[header, build_frame(Ingress, 53, &[7; 3000])].concat());
     wait_until(|| read_port_counters(&link.datapath).received == 6);
     assert_eq!(read_port_counters(&link.datapath).transmit_errors, 1);
     assert_eq!(link.datapath.get_counters().get_drop_count(epochwall_datapath::DropReason::InvalidOffload), 5);
     assert_eq!(link.guest.get_used_index(RECEIVE), 0);
+}
+
+#[test]
+fn a_merged_frame_reaches_a_driver_with_a_deferred_checksum() {
+    let mut link = Link::new(OFFLOADS | MERGED_BUFFERS, OFFLOADS);
+    link.guest.add_receive_buffers(1, 4096);
+    let expected = build_offloaded_segment(&[7; 3000], 1448);
+    let mut message = expected.clone();
+    message[0] = 0;
+    message[6..10].fill(0);
+    message[12 + 50..][..2].fill(0xaa);
+    link.uplink.send_message(&message);
+    let received = link.guest.receive_message();
+    assert_eq!((&received[..10], &received[12..]), (&expected[..10], &expected[12..]));
 }
 
 #[test]
