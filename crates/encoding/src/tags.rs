@@ -125,6 +125,7 @@ define_tags! {
     LEADER_SILENCE = 426,
     VIEW_LEADER_CONTACT = 427,
     LEADER_CONTACT_AGES = 428,
+    SESSION_LEADER_CONTACT = 429,
 
     // The packet filter, from 520.
     SAVED_UNTRACKED_CONNECTIONS = 520,
