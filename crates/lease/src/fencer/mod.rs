@@ -180,8 +180,16 @@ struct Blame {
     steady_since: Time,
 }
 
-/// Each witness's latest approval ages, with their arrival time.
-type ApprovalAges = BTreeMap<MemberTag, (Time, Arc<Vec<u32>>)>;
+#[derive(Clone, Debug)]
+struct AgeReport {
+    received_at: Time,
+    ages: Arc<Vec<u32>>,
+    /// False if the witness has just started, and so lacks approvals of its predecessor that may still be valid.
+    is_complete: bool,
+}
+
+/// Each witness's latest report.
+type ApprovalAges = BTreeMap<MemberTag, AgeReport>;
 
 #[derive(Clone, Debug)]
 pub struct Fencer {
@@ -260,7 +268,7 @@ impl Fencer {
         if now >= self.age_query_at {
             self.round_trips.remove_expired(now);
             self.stated_handoffs.remove_expired(now);
-            self.approval_ages.retain(|_, (received_at, _)| now < *received_at + AGE_LIFETIME);
+            self.approval_ages.retain(|_, report| now < report.received_at + AGE_LIFETIME);
             // A new leader asks again as soon as witnesses may have reported to it.
             let host_count = if self.approval_ages.is_empty() { 0 } else { input.session_count.az::<u32>() };
             self.age_query_at =
@@ -299,7 +307,9 @@ impl Fencer {
             WitnessToStore::Status(status) => self.links.handle_status(context, link, id, kind, status),
             WitnessToStore::ApprovalAges(report) => {
                 if let Some(tag) = self.links.get_tag(link).filter(|_| report.history == table.get_history()) {
-                    self.approval_ages.insert(tag, (now, report.ages.clone()));
+                    let is_complete = self.links.has_observed_lease(table, link);
+                    self.approval_ages
+                        .insert(tag, AgeReport { received_at: now, ages: report.ages.clone(), is_complete });
                     for &(host, epoch) in report.handoffs.iter().flatten() {
                         self.stated_handoffs.record_handoff(host, epoch, now + AGE_LIFETIME);
                     }
@@ -374,7 +384,7 @@ impl Fencer {
     pub fn list_silent_hosts(&self, table: &LeaseTable, host_count: usize) -> impl Iterator<Item = HostIndex> {
         let mut is_silent = vec![!self.approval_ages.is_empty(); host_count];
         let age_limit = (table.get_lease() / 2).div_duration_f32(AGE_UNIT).saturating_as::<u32>();
-        for (_, ages) in self.approval_ages.values() {
+        for AgeReport { ages, .. } in self.approval_ages.values() {
             let rows = is_silent.iter_mut().zip(ages.iter());
             rows.for_each(|(is_silent, &age)| *is_silent &= age == 0 || age > age_limit);
         }
@@ -397,8 +407,8 @@ impl Fencer {
 
     /// Returns the time since the host's last approval as of about a second ago, or `None` if no witness knows of one.
     pub fn get_silence(&self, host: HostIndex, now: Time) -> Option<Duration> {
-        let reports = self.approval_ages.values().filter(|(received_at, _)| now < *received_at + AGE_LIFETIME);
-        reports.filter_map(|(_, ages)| ages.get(host as usize)?.checked_sub(1)).min().map(|age| AGE_UNIT * age)
+        let reports = self.approval_ages.values().filter(|report| now < report.received_at + AGE_LIFETIME);
+        reports.filter_map(|report| report.ages.get(host as usize)?.checked_sub(1)).min().map(|age| AGE_UNIT * age)
     }
 
     /// Returns how long a healthy host's last approval may lie back: the longest lease that it may hold.
@@ -413,19 +423,32 @@ impl Fencer {
         self.floors.get_stated_revision(host, session)
     }
 
-    /// Returns when the oldest current report of approval ages arrived, or `None` while some set has a majority without
+    /// Returns when the oldest complete report of approval ages arrived, or `None` while some set has a majority without
     /// one. That majority may be renewing a host whatever [`Self::get_silence`] says. With `zone`, other zones do not count.
     pub fn get_complete_ages_time(&self, zone: Option<&str>, now: Time) -> Option<Time> {
         let mut times = Vec::new();
         for tags in self.sets.1.select_zone(zone) {
-            let reports = tags.iter().filter_map(|tag| self.approval_ages.get(tag));
             let earlier_count = times.len();
-            times.extend(reports.map(|(received_at, _)| *received_at).filter(|&time| now < time + AGE_LIFETIME));
+            times.extend(self.list_age_reports(tags, now).filter(|it| it.is_complete).map(|it| it.received_at));
             if 2 * (times.len() - earlier_count) < tags.len() {
                 return None;
             }
         }
         times.into_iter().min()
+    }
+
+    /// Returns whether restarted witnesses may have approved a host more recently than [`Self::get_silence`] says. That ends
+    /// one lease after their start. With `zone`, other zones do not count.
+    pub fn may_lack_approvals(&self, zone: Option<&str>, now: Time) -> bool {
+        self.sets.1.select_zone(zone).iter().any(|tags| {
+            let complete_count = self.list_age_reports(tags, now).filter(|report| report.is_complete).count();
+            2 * complete_count < tags.len() && self.list_age_reports(tags, now).any(|report| !report.is_complete)
+        })
+    }
+
+    fn list_age_reports(&self, tags: &[MemberTag], now: Time) -> impl Iterator<Item = &AgeReport> {
+        let reports = tags.iter().filter_map(|tag| self.approval_ages.get(tag));
+        reports.filter(move |report| now < report.received_at + AGE_LIFETIME)
     }
 
     /// Returns whether a majority is healthy in each set of `zone`, apart from those that are attested to be stopped.
@@ -468,7 +491,7 @@ fn count_store_set_users(tags: &[Vec<MemberTag>], table: &LeaseTable, approval_a
     let store_tags = table.list_sets().iter().zip(tags).filter(|(set, _)| set.kind == SetKind::Store);
     let reports = store_tags.flat_map(|(_, tags)| tags).filter_map(|tag| approval_ages.get(tag));
     let is_recent = |(_, age): &(usize, &u32)| age.checked_sub(1).is_some_and(|age| AGE_UNIT * age < table.get_lease());
-    let hosts = reports.flat_map(|(_, ages)| ages.iter().enumerate().filter(is_recent)).map(|(host, _)| host);
+    let hosts = reports.flat_map(|report| report.ages.iter().enumerate().filter(is_recent)).map(|(host, _)| host);
     hosts.collect::<BTreeSet<_>>().len()
 }
 

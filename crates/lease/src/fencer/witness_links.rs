@@ -160,6 +160,15 @@ impl WitnessLinks {
         self.peers.get(&link).map(|peer| peer.tag)
     }
 
+    /// Returns whether the process on `link` has run for the longest lease, so that it knows of each host that renews there.
+    pub fn has_observed_lease(&self, table: &LeaseTable, link: LinkId) -> bool {
+        self.peers.get(&link).is_some_and(|Peer { status, .. }| {
+            status.phase == WitnessPhase::Active
+                && status.table.is_some_and(|(history, _)| history == table.get_history())
+                && status.inherited_wait.is_zero()
+        })
+    }
+
     /// Returns the link of each member of `sets`.
     pub fn list_member_links(&self, sets: &[Vec<MemberTag>]) -> BTreeSet<LinkId> {
         sets.iter().flatten().filter_map(|&tag| self.find_peer(tag)).map(|(link, _)| link).collect()

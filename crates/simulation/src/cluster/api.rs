@@ -9,7 +9,7 @@ use epochwall_protocol::messages::SetStatus;
 use epochwall_protocol::{Revision, Term};
 use epochwall_state::command::{Command, Idempotency, Outcome, Refusal, Request};
 use epochwall_state::{ItemResults, PlacementOutcome, ZoneCommand};
-use epochwall_store_core::leader::{ChangeStatus, Condition, WatchId};
+use epochwall_store_core::leader::{ChangeStatus, Condition, Liveness, WatchId};
 
 use super::staging::StagedWrites;
 use super::{Cluster, Input, NodeId};
@@ -97,6 +97,13 @@ impl Cluster {
         let node = self.get_leader()?;
         let (leader, replica) = self.stores[node].machine.as_ref()?.get_leader()?;
         leader.get_change_status(replica, revision, self.read_clock(node))
+    }
+
+    pub fn get_liveness(&self, host: NodeId) -> Option<Liveness> {
+        let node = self.get_leader()?;
+        let (leader, replica) = self.stores[node].machine.as_ref()?.get_leader()?;
+        let state = &replica.state;
+        Some(leader.get_liveness(state, state.find_host(self.get_identity(host).as_str())?, self.read_clock(node)))
     }
 
     /// Fails unless every call has returned, the log holds nothing unfinished, and each VM forwards where it should.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use epochwall_lease::LeaseCommand;
-use epochwall_simulation::cluster::{Cluster, Config, Fault, NodeId};
+use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, put_vm};
 use epochwall_state::command::Command;
-use epochwall_store_core::leader::Condition;
+use epochwall_store_core::leader::{Condition, Liveness};
 
 use crate::scenario::*;
 
@@ -122,4 +122,28 @@ fn host_that_still_renews_at_the_pace_of_a_longer_lease_is_not_silent() {
         scenario.place("moved", target);
         scenario.wait(LEASE * 2);
     });
+}
+
+#[test]
+fn restarted_witnesses_make_no_renewing_host_silent_and_find_a_stopped_one_within_a_lease() {
+    for has_relays in [true, false] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, third) = (scenario.source, scenario.third);
+            if !has_relays {
+                let relays = scenario.list_relays();
+                scenario.block_receivers(source, relays);
+            }
+            scenario.wait(LEASE * 3);
+            let deadline = scenario.find_agent(source).unwrap().get_lease_deadline();
+            let has_renewed = |cluster: &Cluster| cluster.find_agent(source).unwrap().get_lease_deadline() > deadline;
+            scenario.run_until(LEASE, has_renewed).unwrap();
+            scenario.inject(Fault::Paused(third));
+            scenario.list_witness_members().into_iter().for_each(|witness| scenario.restart_node(witness, Exit::Crash));
+            for _ in 0..(LEASE + millis(1_000)).as_millis() / 20 {
+                scenario.wait(millis(20));
+                assert_ne!(scenario.get_liveness(source), Some(Liveness::Silent));
+            }
+            assert_eq!(scenario.get_liveness(third), Some(Liveness::Silent));
+        });
+    }
 }

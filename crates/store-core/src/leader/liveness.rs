@@ -62,6 +62,7 @@ impl Leader {
     pub fn awaits_first_ages(&self, now: Time) -> bool {
         now < self.observations.started_at + FIRST_AGES_TIMEOUT
             && self.fencing.fencer.get_complete_ages_time(None, now).is_none()
+            && !self.fencing.fencer.may_lack_approvals(None, now)
     }
 
     pub fn get_liveness(&self, state: &State, host: HostIndex, now: Time) -> Liveness {
@@ -76,14 +77,17 @@ impl Leader {
         let lease = fencer.get_silence_limit(&state.leases, now);
         let silence = fencer.get_silence(host, now);
         if silence.is_none_or(|silence| silence >= lease) {
-            let Some(reported_at) = fencer.get_complete_ages_time(zone, now) else {
-                return if self.is_unresponsive(state, host, now) { Liveness::Silent } else { Liveness::Unknown };
-            };
             // An approval may be that of an earlier session. Without any, only this leader's own wait is evidence.
             let opened_at = self.observations.session_times.get(&host).copied();
             let counted_from = opened_at.or(silence.is_none().then_some(self.observations.started_at));
-            if counted_from.is_none_or(|time| reported_at >= time + lease) {
-                return Liveness::Silent;
+            let is_overdue = |time| counted_from.is_none_or(|counted_from| time >= counted_from + lease);
+            match fencer.get_complete_ages_time(zone, now) {
+                Some(reported_at) if is_overdue(reported_at) => return Liveness::Silent,
+                Some(_) => {}
+                None if fencer.may_lack_approvals(zone, now) && is_overdue(now) => return Liveness::Unknown,
+                None if fencer.may_lack_approvals(zone, now) => {}
+                None if self.is_unresponsive(state, host, now) => return Liveness::Silent,
+                None => return Liveness::Unknown,
             }
         }
         if self.is_session_active(state, host) { Liveness::Live } else { Liveness::Unknown }

@@ -71,7 +71,7 @@ impl Recoveries {
             let reported_at = fencer.get_complete_ages_time(zone, now);
             let is_silent = reported_at.is_some_and(|reported_at| match silence {
                 Some(silence) => silence >= state.leases.get_longest_lease(),
-                // Witnesses that have restarted know of no renewal at all.
+                // Witnesses that have started since the last renewal know of none at all.
                 None => reported_at >= recovery.deadline,
             });
             let is_on_source = self.unreleased.contains(&key) || is_unreleased(state, reports, &id, migration);

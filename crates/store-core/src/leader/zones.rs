@@ -80,7 +80,8 @@ impl Zones {
             let witnesses_seen_at =
                 self.watches.get(zone).filter(|_| !has_witnesses).map_or(now, |watch| watch.witnesses_seen_at);
             // By then, a host that reaches the store nodes renews there. Nothing else shows that an idle host is cut off.
-            let is_fallback_due = now >= witnesses_seen_at + lease / 2 + REPORT_EXPIRY_DELAY;
+            let is_fallback_due = now >= witnesses_seen_at + lease / 2 + REPORT_EXPIRY_DELAY
+                && !fencer.may_lack_approvals(Some(zone), now);
             let is_host_cut_off = |host| !is_reachable(progress, host, now) || is_fallback_due && !is_renewing(host);
             let is_cut_off = || {
                 !has_witnesses
