@@ -245,6 +245,7 @@ impl<I: RuleIndex> HostedVms<I> {
             self.shared.policies.retire_policy(handle);
             self.mark_users(handle, previous_revision);
         }
+        self.shared.policies.record_retired_dependency(dependency);
     }
 
     fn mark_users(&mut self, handle: PolicyHandle, previous_revision: Revision) {
@@ -425,10 +426,12 @@ impl<I: RuleIndex> HostedVms<I> {
         }
     }
 
-    /// Returns whether every current policy that has `dependency` has an index for it, so that no replacement completes one.
-    pub fn can_replace_index(&self, dependency: &DependencyId) -> bool {
+    /// Returns the number of current policies that have `dependency`. Returns `None` if that exceeds `limit`, or if one lacks
+    /// the index, so that a replacement would complete it.
+    pub fn count_replacements(&self, dependency: &DependencyId, limit: usize) -> Option<usize> {
         let handles = self.shared.policies.list_current(dependency, &self.graph);
-        handles.into_iter().all(|handle| self.shared.policies[handle].has_index(dependency))
+        let has_index = |&handle| self.shared.policies[handle].has_index(dependency);
+        (handles.len() <= limit && handles.iter().all(has_index)).then_some(handles.len())
     }
 
     /// Changes a current policy in place, and returns that change for the gates of its users. A user that is outdated, or has

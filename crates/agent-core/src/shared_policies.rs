@@ -107,6 +107,8 @@ pub(super) struct SharedPolicies<I> {
     /// For each policy, sorted by [`PolicyKey::tenant`]. No list is empty.
     current_handles: LookupMap<Id, Vec<(Option<Id>, PolicyHandle)>>,
     retired_handles: BTreeSet<PolicyHandle>,
+    /// Sets and groups that no current object has, so that a further edit of one visits none of the policies that name it.
+    retired_dependencies: BTreeSet<DependencyId>,
     /// The union of the sets of each list of complete policies that a gate was built from since any of those changed.
     gate_sets: BTreeMap<Vec<PolicyHandle>, GateSets>,
 }
@@ -114,7 +116,7 @@ pub(super) struct SharedPolicies<I> {
 impl<I> Default for SharedPolicies<I> {
     fn default() -> Self {
         let (slots, free_handles, current_handles, retired_handles, gate_sets) = Default::default();
-        Self { slots, free_handles, current_handles, retired_handles, gate_sets }
+        Self { slots, free_handles, current_handles, retired_handles, retired_dependencies: BTreeSet::new(), gate_sets }
     }
 }
 
@@ -165,6 +167,7 @@ impl<I: RuleIndex> SharedPolicies<I> {
         if let Some(handle) = self.find_current(&key) {
             return handle;
         }
+        self.retired_dependencies.clear();
         let describe_dependency = |id| {
             let (version, index) = cache.get_recorded_index(&id);
             Dependency { id, version, index }
@@ -204,6 +207,9 @@ impl<I: RuleIndex> SharedPolicies<I> {
 
     /// Returns the current objects that have `dependency`.
     pub fn list_current(&self, dependency: &DependencyId, graph: &DependencyGraph) -> Vec<PolicyHandle> {
+        if self.retired_dependencies.contains(dependency) {
+            return Vec::new();
+        }
         let policies = graph.list_using_policies(dependency);
         if let DependencyId::Group { tenant, .. } = dependency {
             let create_key = |policy: &Id| PolicyKey { policy: policy.clone(), tenant: Some(tenant.clone()) };
@@ -220,6 +226,13 @@ impl<I: RuleIndex> SharedPolicies<I> {
     pub fn retire_policy(&mut self, handle: PolicyHandle) {
         self.remove_current(&self[handle].key.clone());
         self.retired_handles.insert(handle);
+    }
+
+    /// Call this once each current object that has `dependency` is retired.
+    pub fn record_retired_dependency(&mut self, dependency: &DependencyId) {
+        if !matches!(dependency, DependencyId::Policy(_)) {
+            self.retired_dependencies.insert(dependency.clone());
+        }
     }
 
     /// Moves some, and not all, users of `handle` to a retired copy of it.

@@ -15,6 +15,9 @@ use super::{Agent, RuleIndex};
 
 /// The number of effects that are kept while their predecessor is missing. The leader sends further ones again.
 const EARLY_EFFECT_LIMIT: usize = 64;
+/// One event replaces at most this many indexes in place: one for each policy that names a changed dependency. The users of
+/// further ones become outdated, and get one rule version for all effects until their turn.
+const REPLACEMENT_LIMIT: usize = 2_048;
 
 impl<I: RuleIndex> Agent<I> {
     pub(super) fn apply_update(&mut self, effects: Vec<ChainedEffect>, now: Time) {
@@ -146,14 +149,18 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Gives each affected VM its new version, and then follows the changed grants.
     fn apply_announcements(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
-        let mut edits = Vec::new();
+        let (mut edits, mut replacement_count) = (Vec::new(), self.index_replacements.len());
         for announcement in &changes.dependencies {
             let (id, Some(is_indexed)) = (&announcement.body.id, self.announce_dependency(announcement)) else {
                 continue;
             };
-            match is_indexed && self.has_expected_kind(id) && self.vms.can_replace_index(id) {
-                true => edits.push(id),
-                false => self.vms.retire_dependency(id, previous_revision),
+            let limit = REPLACEMENT_LIMIT.saturating_sub(replacement_count);
+            match (is_indexed && self.has_expected_kind(id)).then(|| self.vms.count_replacements(id, limit)).flatten() {
+                Some(count) => {
+                    replacement_count += count;
+                    edits.push(id);
+                }
+                None => self.vms.retire_dependency(id, previous_revision),
             }
         }
         // The users of every other changed dependency are outdated by now: a gate gets all of an effect or none.

@@ -355,6 +355,42 @@ fn set_and_policy_edits_reach_a_settled_gate_in_one_replacement_action() {
 }
 
 #[test]
+fn edits_of_a_set_that_many_policies_name_are_coalesced_and_reach_every_gate() {
+    const VM_COUNT: usize = 100;
+    const POLICIES_PER_VM: usize = 15;
+    const EDIT_COUNT: usize = 16;
+    let mut fixture = open_gate_with_set();
+    for vm_index in 0..VM_COUNT {
+        let policies = Vec::from_iter((0..POLICIES_PER_VM).map(|index| format!("acme.p{vm_index}-{index}")));
+        let mut changes =
+            fixture.describe_vm(&format!("vm-{vm_index}"), &Vec::from_iter(policies.iter().map(String::as_str)));
+        changes.references.extend(policies.iter().map(|id| (parse_id(id), vec![Reference::Set(parse_id(SET))])));
+        changes.dependencies.push(announce_set(Revision(10), ContentSource::Body));
+        fixture.send_changes(changes);
+        while let Some((link, key)) = fixture.fetches.pop() {
+            let rules = Some((key.revision, Content::Rules(build_rules([1]))));
+            fixture.receive(link, RelayToAgent::Body(Body { key, rules, revocations: Default::default() }));
+            fixture.finish_builds();
+        }
+    }
+    let mut base = Revision(10);
+    for _ in 0..2 {
+        let mut append_edit = |_| {
+            let effect = fixture.append_effect(EffectKind::Rules(RuleChanges::default()));
+            add_set_edit(effect, std::mem::replace(&mut base, fixture.revision))
+        };
+        let effects = Vec::from_iter((0..EDIT_COUNT).map(&mut append_edit));
+        let previous_sets = fixture.whole_gates["vm"].sets.get_id();
+        fixture.receive(0, RelayToAgent::Update(effects));
+        fixture.run_timer();
+        // Replacements in place keep the fixture's copy of the sets.
+        assert_ne!(fixture.whole_gates["vm"].sets.get_id(), previous_sets, "each edit visited every policy");
+        assert_eq!(fixture.gates.values().filter(|(version, _)| *version == base).count(), VM_COUNT + 1);
+        assert_eq!(fixture.get_report().get_enforced_revision(), base);
+    }
+}
+
+#[test]
 fn set_edit_waits_for_the_unindexed_policy_of_the_same_effect() {
     let mut fixture = open_gate_with_set();
     let effect = add_set_edit(fixture.append_edit(POLICY, &[1], &[2]), Revision(10));
