@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use az::SaturatingAs;
+use epochwall_names::NameCache;
 use epochwall_policy::Id;
 use epochwall_protocol::content::get_policy_owner;
 
@@ -75,7 +76,8 @@ impl FlowLog {
             outputs.push(OutputThread::spawn("socket", JsonOutput::new(exporter.clone(), socket))?);
         }
         if let Some(address) = &config.ipfix_collector {
-            outputs.push(OutputThread::spawn("ipfix", IpfixOutput::new(&exporter, address.clone()))?);
+            let collector = NameCache::get_shared().get_name(address);
+            outputs.push(OutputThread::spawn("ipfix", IpfixOutput::new(&exporter, collector))?);
         }
         let ((queue, receiver), (flush_requests, flush_receiver)) =
             (FlowQueue::new(config.flow_log_rate_limit), mpsc::channel());

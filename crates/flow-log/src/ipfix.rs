@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use az::{Az, WrappingAs};
 use bytes::BufMut;
+use epochwall_names::Name;
 use epochwall_policy::{Direction, Id, protocol};
 
 use crate::output::Output;
@@ -129,7 +130,7 @@ impl Message {
 }
 
 pub(crate) struct IpfixOutput {
-    collector: String,
+    collector: Name,
     /// Not connected, so that no ICMP error fails a later message.
     socket: Option<(UdpSocket, SocketAddr)>,
     domain_id: u32,
@@ -141,7 +142,9 @@ pub(crate) struct IpfixOutput {
 }
 
 impl IpfixOutput {
-    pub fn new(exporter: &Exporter, collector: String) -> Self {
+    pub fn new(exporter: &Exporter, collector: Name) -> Self {
+        // The first records then need not wait, and a successor inherits the address.
+        collector.refresh_addresses(TEMPLATE_INTERVAL);
         Self {
             collector,
             socket: None,
@@ -161,13 +164,17 @@ impl IpfixOutput {
         self.pending.back_mut().expect("there is a message").append_record(set_id, record);
     }
 
-    /// Keeps the last address if the name does not resolve, and the socket, by which a collector knows the session.
+    /// Waits only for a name that has never had an address. Keeps the socket, by which a collector knows the session.
     fn resolve_collector(&mut self) -> io::Result<()> {
-        let addresses = self.collector.to_socket_addrs().map(Vec::from_iter);
-        if self.socket.as_ref().is_some_and(|(_, last)| addresses.as_ref().map_or(true, |all| all.contains(last))) {
+        self.collector.refresh_addresses(Duration::ZERO);
+        if self.collector.list_addresses().is_empty() {
+            self.collector.wait_for_lookup(Duration::MAX);
+        }
+        let addresses = self.collector.require_addresses()?;
+        if self.socket.as_ref().is_some_and(|(_, last)| addresses.contains(last)) {
             return Ok(());
         }
-        let address = *addresses?.first().ok_or(io::ErrorKind::NotFound)?;
+        let address = addresses[0];
         let any_address: IpAddr =
             if address.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
         self.socket = Some((UdpSocket::bind((any_address, 0))?, address));
@@ -224,5 +231,30 @@ impl Output for IpfixOutput {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Mutex, mpsc};
+
+    use epochwall_names::NameCache;
+
+    use super::*;
+
+    #[test]
+    fn messages_go_to_the_last_address_while_a_lookup_is_pending() {
+        let (collector, (answers, receiver)) = (UdpSocket::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+        answers.send(vec![collector.local_addr().unwrap()]).unwrap();
+        // No lookup but the first ends.
+        let receiver = Mutex::new(receiver);
+        let names = NameCache::new(move |_| receiver.lock().unwrap().recv().map_err(io::Error::other));
+        let exporter = Exporter { host: "host".parse().unwrap(), process: 1 };
+        let mut output = IpfixOutput::new(&exporter, names.get_name("collector.invalid:4739"));
+        for _ in 0..3 {
+            output.next_template_time = Instant::now();
+            output.write_pending().unwrap();
+            assert!(collector.recv(&mut [0; MAX_MESSAGE_LENGTH]).unwrap() > HEADER_LENGTH);
+        }
     }
 }

@@ -19,18 +19,22 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const EVENT_MASK: libc::c_int = 0x3e;
 
 impl Endpoint {
-    /// Never returns. It polls while a directory cannot be watched.
+    /// Never returns. It polls while a directory cannot be watched. It reads files, so it can block.
     pub async fn watch_credentials(self) {
         // The handler must precede the first watch, because SIGIO ends a process by default.
         let mut events = signal(SignalKind::io()).ok();
+        let mut reloads = self.subscribe_to_reloads();
         loop {
             let directories = list_directories(self.credentials.get_config());
             let watch_all = || directories.iter().map(|path| watch_directory(path)).collect::<io::Result<Vec<_>>>();
             let watches = events.as_mut().and_then(|events| Some((events, watch_all().ok()?)));
-            self.credentials.get_current();
+            self.credential_checks.run_check(&self.credentials);
             tokio::time::sleep(CHECK_INTERVAL).await;
             if let Some((events, _watches)) = watches {
-                events.recv().await;
+                tokio::select! {
+                    _ = events.recv() => {}
+                    _ = reloads.changed() => {}
+                }
             }
         }
     }

@@ -7,18 +7,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_names::NameCache;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::certificates::{AUTHORITY_NAME, get_certificate_path, get_key_path};
+use crate::credential_checks::CredentialChecks;
 use crate::credentials::{CredentialStore, OwnExpiry};
+use crate::destinations::Destinations;
 use crate::handshake::run_client_handshake;
 use crate::local_routes::LocalRoutes;
 use crate::revocation::LinkRegistry;
-use crate::socket::connect_stream;
 use crate::{ExpectedPeer, Identity, Link, Listener, Role, TransportError};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TransportConfig {
@@ -77,6 +79,7 @@ pub struct Service {
 #[derive(Clone)]
 pub struct Endpoint {
     pub(crate) credentials: Arc<CredentialStore>,
+    pub(crate) credential_checks: Arc<CredentialChecks>,
     pub(crate) registry: LinkRegistry,
     /// Keyed by service name.
     pub(crate) service_runtimes: Arc<Mutex<HashMap<&'static str, Vec<Handle>>>>,
@@ -94,11 +97,13 @@ impl Endpoint {
 
     pub(crate) fn load(config: &TransportConfig, own_expiry: OwnExpiry) -> Result<Self, TransportError> {
         let registry = LinkRegistry::load(config.get_renewal_file().with_extension("revoked"))?;
+        let credentials = Arc::new(CredentialStore::load(config, registry.clone(), own_expiry)?);
         Ok(Self {
-            credentials: Arc::new(CredentialStore::load(config, registry.clone(), own_expiry)?),
+            credential_checks: Arc::new(CredentialChecks::new(&credentials)),
+            credentials,
             registry,
             service_runtimes: Arc::default(),
-            local_routes: LocalRoutes::default(),
+            local_routes: LocalRoutes::new(NameCache::get_shared().clone()),
             source_address: config.source_address,
             renewal_file: config.get_renewal_file().into(),
         })
@@ -124,7 +129,8 @@ impl Endpoint {
         self.local_routes.add_route(advertised_address, listen_address);
     }
 
-    /// Connects to `host:port` and returns once each side has accepted the other, or fails within 5 s.
+    /// Connects to `host:port` and returns once each side has accepted the other, or fails within 5 s. The first lookup
+    /// of a name precedes that time.
     pub async fn connect(
         &self,
         address: &str,
@@ -142,10 +148,12 @@ impl Endpoint {
         expected: ExpectedPeer,
     ) -> Result<Link, TransportError> {
         // Boxed so that the handshake's state does not stay in the caller's future for the life of the link.
-        Box::pin(apply_handshake_timeout(async {
-            let stream = connect_stream(address, self.source_address, &self.local_routes).await?;
-            run_client_handshake(self, stream, services, &expected).await
-        }))
+        Box::pin(async {
+            let mut destinations = Destinations::resolve(address, self.source_address, &self.local_routes).await?;
+            let open_link =
+                async { run_client_handshake(self, destinations.connect_stream().await?, services, &expected).await };
+            apply_handshake_timeout(open_link).await.inspect(|_| destinations.confirm_address())
+        })
         .await
     }
 

@@ -40,7 +40,7 @@ pub(crate) async fn run_client_handshake(
     services: &[Service],
     expected: &ExpectedPeer,
 ) -> Result<Link, TransportError> {
-    let credentials = endpoint.credentials.get_current();
+    let credentials = endpoint.check_credentials().await;
     let config = Arc::clone(&credentials.client_config);
     // The verifier ignores the name; an IP address keeps it out of the ClientHello.
     let server_name = ServerName::from(stream.peer_addr()?.ip());
@@ -74,7 +74,7 @@ pub(crate) async fn run_server_handshake(
     services: &[Service],
     compute_permits: &Semaphore,
 ) -> Result<Link, TransportError> {
-    let credentials = endpoint.credentials.get_current();
+    let credentials = endpoint.check_credentials().await;
     let has_lost_renewal_service = services.iter().any(|service| service.name == LOST_RENEWAL.name);
     let config = if has_lost_renewal_service && requests_lost_renewal(&stream).await? {
         Arc::clone(&credentials.lost_renewal_config)

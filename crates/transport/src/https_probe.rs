@@ -9,7 +9,7 @@ use rustls::{CertificateError, ClientConfig};
 use tokio_rustls::TlsConnector;
 
 use crate::credentials::PROVIDER;
-use crate::socket::connect_stream;
+use crate::destinations::Destinations;
 use crate::{Endpoint, Identity};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,10 +52,12 @@ impl Endpoint {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(Arc::clone(&self.credentials.get_current().verifier.roots))
             .with_no_client_auth();
-        let stream = connect_stream(address, self.get_source_address(), &self.local_routes).await?;
+        let mut destinations = Destinations::resolve(address, self.get_source_address(), &self.local_routes).await?;
+        let stream = destinations.connect_stream().await?;
         let stream = TlsConnector::from(Arc::new(config)).connect(name, stream).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
         ensure!(Identity::from_der(certificate)?.id == *id, "another node than {id} answers at {url}");
+        destinations.confirm_address();
         Ok(())
     }
 }

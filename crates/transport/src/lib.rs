@@ -5,11 +5,14 @@
 //! an idle link owns no task, timer or I/O buffer.
 
 mod backoff;
+mod blocking_polls;
 pub mod certificates;
 mod connection;
+mod credential_checks;
 mod credential_watcher;
 mod credentials;
 mod descriptors;
+mod destinations;
 mod endpoint;
 mod error;
 mod framing;
@@ -31,6 +34,7 @@ mod write_queue;
 
 pub use self::write_queue::WriteQueue;
 pub use backoff::Backoff;
+pub use blocking_polls::poll_on_blocking_threads;
 pub use descriptors::reserve_file_descriptors;
 pub use endpoint::{Endpoint, Service, TransportConfig};
 pub use error::TransportError;

@@ -3,37 +3,44 @@
 //! Its advertised name need not: Debian's `/etc/hosts` maps a machine's name to 127.0.1.1, an address behind NAT may be
 //! unreachable from inside, and the name servers may be down.
 
-use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
+use epochwall_names::NameCache;
 use parking_lot::Mutex;
 
-/// The advertised `host:port` and the local address of each listener. Clones share them.
-#[derive(Clone, Default)]
-pub(crate) struct LocalRoutes(Arc<Mutex<Vec<(String, SocketAddr)>>>);
+/// Clones share the routes and the names.
+#[derive(Clone)]
+pub(crate) struct LocalRoutes {
+    /// The advertised `host:port` and the local address of each listener.
+    listeners: Arc<Mutex<Vec<(String, SocketAddr)>>>,
+    /// Resolves every other address.
+    pub names: NameCache,
+}
 
 impl LocalRoutes {
-    pub fn add_route(&self, advertised_address: &str, listen_address: SocketAddr) {
-        self.0.lock().push((advertised_address.to_owned(), listen_address));
+    pub fn new(names: NameCache) -> Self {
+        Self { listeners: Arc::default(), names }
     }
 
-    /// Returns the destinations for `host:port`, in the order of preference.
-    pub async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
-        let own_route = self.0.lock().iter().find(|(advertised, _)| advertised.eq_ignore_ascii_case(address)).cloned();
-        match own_route {
-            Some((_, listen_address)) => Ok(list_listener_destinations(listen_address)),
-            None => Ok(tokio::net::lookup_host(address).await?.map(|resolved| self.redirect_alias(resolved)).collect()),
-        }
+    pub fn add_route(&self, advertised_address: &str, listen_address: SocketAddr) {
+        self.listeners.lock().push((advertised_address.to_owned(), listen_address));
+    }
+
+    /// Returns the destinations, in the order of preference, if this node advertises `address`.
+    pub fn find_own_destinations(&self, address: &str) -> Option<Vec<SocketAddr>> {
+        let listeners = self.listeners.lock();
+        let (_, listen_address) = listeners.iter().find(|(advertised, _)| advertised.eq_ignore_ascii_case(address))?;
+        Some(list_listener_destinations(*listen_address))
     }
 
     /// Another name of this machine resolves to loopback too, where a listener on the machine's address accepts nothing.
-    fn redirect_alias(&self, destination: SocketAddr) -> SocketAddr {
+    pub fn redirect_alias(&self, destination: SocketAddr) -> SocketAddr {
         let is_bypassed = |listener: &SocketAddr| {
             let is_external = !listener.ip().is_loopback() && !listener.ip().is_unspecified();
             is_external && destination.ip().is_loopback() && destination.port() == listener.port()
         };
-        self.0.lock().iter().map(|(_, listener)| *listener).find(is_bypassed).unwrap_or(destination)
+        self.listeners.lock().iter().map(|(_, listener)| *listener).find(is_bypassed).unwrap_or(destination)
     }
 }
 
@@ -50,8 +57,8 @@ fn list_listener_destinations(listener: SocketAddr) -> Vec<SocketAddr> {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn only_the_advertised_address_and_loopback_aliases_lead_to_the_listener() {
+    #[test]
+    fn only_the_advertised_address_and_loopback_aliases_lead_to_the_listener() {
         for (listen_address, address, expected) in [
             ("192.0.2.1:7400", "Store-1.invalid:443", "192.0.2.1:7400"),
             ("0.0.0.0:7400", "store-1.invalid:443", "127.0.0.1:7400"),
@@ -60,9 +67,14 @@ mod tests {
             ("192.0.2.1:7400", "192.0.2.2:7400", "192.0.2.2:7400"),
             ("127.1.0.1:7400", "127.1.0.2:7400", "127.1.0.2:7400"),
         ] {
-            let routes = LocalRoutes::default();
+            let routes = LocalRoutes::new(NameCache::get_shared().clone());
             routes.add_route("store-1.invalid:443", listen_address.parse().unwrap());
-            assert_eq!(routes.resolve_address(address).await.unwrap(), [expected.parse().unwrap()], "{address}");
+            let redirect_alias = || vec![routes.redirect_alias(address.parse().unwrap())];
+            assert_eq!(
+                routes.find_own_destinations(address).unwrap_or_else(redirect_alias),
+                [expected.parse().unwrap()],
+                "{address}"
+            );
         }
     }
 }

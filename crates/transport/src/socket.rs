@@ -9,8 +9,6 @@ use az::Az;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::local_routes::LocalRoutes;
-
 /// The kernel closes a connection whose peer has acknowledged nothing, or has read nothing, for this long.
 const USER_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE: TcpKeepalive =
@@ -39,27 +37,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Connects to the first address of `host:port` that accepts and is of the family of `source`.
-pub(crate) async fn connect_stream(
-    address: &str,
-    source: Option<IpAddr>,
-    routes: &LocalRoutes,
-) -> io::Result<TcpStream> {
-    let mut last_error = None;
-    for destination in routes.resolve_address(address).await? {
-        if source.is_none_or(|source| source.is_ipv4() == destination.is_ipv4()) {
-            match connect_from(source, destination).await {
-                Ok(stream) => return Ok(stream),
-                Err(error) => last_error = Some(error),
-            }
-        }
-    }
-    Err(last_error.unwrap_or_else(|| {
-        io::Error::new(io::ErrorKind::AddrNotAvailable, format!("{address} has no address of the source's IP version"))
-    }))
-}
-
-async fn connect_from(source: Option<IpAddr>, destination: SocketAddr) -> io::Result<TcpStream> {
+pub(crate) async fn connect_from(source: Option<IpAddr>, destination: SocketAddr) -> io::Result<TcpStream> {
     let socket = create_socket(destination)?;
     if let Some(source) = source {
         defer_port_allocation(&socket)?;
@@ -93,8 +71,8 @@ mod tests {
     async fn both_ends_have_the_options_and_the_source_address_is_used() {
         let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
         let source = IpAddr::from([127, 0, 0, 9]);
-        let address = listener.local_addr().unwrap().to_string();
-        let client = connect_stream(&address, Some(source), &LocalRoutes::default()).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let client = connect_from(Some(source), address).await.unwrap();
         let (server, remote_address) = listener.accept().await.unwrap();
         assert_eq!(remote_address.ip(), source);
         for options in [SockRef::from(&client), SockRef::from(&server)] {

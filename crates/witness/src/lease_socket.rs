@@ -2,32 +2,28 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use epochwall_lease::DATAGRAM_BYTES;
+use epochwall_names::{Name, NameCache};
 use epochwall_protocol::messages::WitnessView;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
 const NAME_LIFETIME: Duration = Duration::from_secs(30);
-/// The lifetime of a failed resolution, and of a name whose witness has not answered: it may have moved.
-const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The lifetime of a name whose witness has not answered: it may have moved.
+const UNANSWERED_NAME_LIFETIME: Duration = Duration::from_secs(1);
 /// Bounds the time that a flood of datagrams takes from the caller's other work.
 const RECEIVE_LIMIT: usize = 1024;
 /// Stands in for readiness if the socket cannot be registered.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-#[derive(Default)]
-struct Name {
-    /// They stay in use while resolution fails, so that leases outlive the name servers.
-    addresses: Vec<SocketAddr>,
-    refresh_at: Option<Instant>,
-    resolved_at: Option<Instant>,
-    /// No datagram has come from `addresses` since the last one to them.
+struct NamedWitness {
+    name: Name,
+    /// No datagram has come from the name's addresses since the last one to them.
     is_unanswered: bool,
-    is_resolving: bool,
     /// The latest datagram, while the name has no address.
     pending_datagram: Option<Vec<u8>>,
 }
@@ -35,7 +31,8 @@ struct Name {
 struct Inner {
     socket: UdpSocket,
     local_address: IpAddr,
-    names: Mutex<HashMap<String, Name>>,
+    names: NameCache,
+    witnesses: Mutex<HashMap<String, NamedWitness>>,
 }
 
 /// No method blocks. The socket is registered with the runtime only during [`Self::wait_readable`], so at other times a
@@ -45,21 +42,30 @@ pub struct LeaseSocket(Arc<Inner>);
 impl LeaseSocket {
     /// Without `source_address`, it reaches both IP versions if the machine has both.
     pub fn new(source_address: Option<IpAddr>) -> io::Result<Self> {
+        Self::with_names(source_address, NameCache::get_shared().clone())
+    }
+
+    fn with_names(source_address: Option<IpAddr>, names: NameCache) -> io::Result<Self> {
         let socket = match source_address {
             Some(address) => bind_socket(address)?,
             None => bind_socket(Ipv6Addr::UNSPECIFIED.into()).or_else(|_| bind_socket(Ipv4Addr::UNSPECIFIED.into()))?,
         };
-        Ok(Self(Arc::new(Inner { local_address: socket.local_addr()?.ip(), socket, names: Mutex::default() })))
+        Ok(Self(Arc::new(Inner {
+            local_address: socket.local_addr()?.ip(),
+            socket,
+            names,
+            witnesses: Mutex::default(),
+        })))
     }
 
     /// Resolves the names of all members now, so that a fallback to another set needs no name server.
     pub fn set_view(&self, view: &WitnessView) {
         let addresses = view.sets.iter().flat_map(|set| &set.members).map(|member| member.address.as_str());
         let addresses: Vec<_> = addresses.filter(|address| address.parse::<SocketAddr>().is_err()).collect();
-        let mut names = self.0.names.lock();
-        names.retain(|address, _| addresses.contains(&address.as_str()));
+        let mut witnesses = self.0.witnesses.lock();
+        witnesses.retain(|address, _| addresses.contains(&address.as_str()));
         for address in addresses {
-            self.refresh_name(address, names.entry(address.to_owned()).or_default());
+            self.0.get_witness(&mut witnesses, address).name.refresh_addresses(NAME_LIFETIME);
         }
     }
 
@@ -68,14 +74,18 @@ impl LeaseSocket {
         if let Ok(address) = address.parse() {
             return self.0.send_datagram(&[address], datagram);
         }
-        let mut names = self.0.names.lock();
-        let name = names.entry(address.to_owned()).or_default();
-        name.pending_datagram = name.addresses.is_empty().then(|| datagram.to_vec());
-        self.0.send_datagram(&name.addresses, datagram);
-        if std::mem::replace(&mut name.is_unanswered, true) {
-            name.refresh_at = name.resolved_at.map(|time| time + RESOLUTION_RETRY_DELAY);
+        let mut witnesses = self.0.witnesses.lock();
+        let witness = self.0.get_witness(&mut witnesses, address);
+        let is_unanswered = std::mem::replace(&mut witness.is_unanswered, true);
+        witness.name.refresh_addresses(if is_unanswered { UNANSWERED_NAME_LIFETIME } else { NAME_LIFETIME });
+        // The witness may listen on only one of them. It ignores the further copies of a request.
+        let addresses = witness.name.list_addresses();
+        self.0.send_datagram(&addresses, datagram);
+        if addresses.is_empty() && witness.pending_datagram.replace(datagram.to_vec()).is_none() {
+            let (name, inner, address) = (witness.name.clone(), self.0.clone(), address.to_owned());
+            drop(witnesses);
+            name.call_after_lookup(move || inner.send_pending_datagram(&address));
         }
-        self.refresh_name(address, name);
     }
 
     /// Passes the queued datagrams to `handle`.
@@ -85,11 +95,9 @@ impl LeaseSocket {
             let Ok((length, source)) = self.0.socket.recv_from(&mut buffer) else { return };
             let is_source =
                 |address: &SocketAddr| (address.ip(), address.port()) == (source.ip().to_canonical(), source.port());
-            self.0
-                .names
-                .lock()
-                .values_mut()
-                .for_each(|name| name.is_unanswered &= !name.addresses.iter().any(is_source));
+            for witness in self.0.witnesses.lock().values_mut().filter(|witness| witness.is_unanswered) {
+                witness.is_unanswered = !witness.name.list_addresses().iter().any(is_source);
+            }
             handle(&buffer[..length]);
         }
     }
@@ -101,36 +109,20 @@ impl LeaseSocket {
             Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
         }
     }
-
-    fn refresh_name(&self, address: &str, name: &mut Name) {
-        if name.is_resolving || name.refresh_at.is_some_and(|time| Instant::now() < time) {
-            return;
-        }
-        let inner = self.0.clone();
-        let address = address.to_owned();
-        let thread = std::thread::Builder::new().name("resolver".into());
-        name.is_resolving = thread.spawn(move || inner.resolve_name(&address)).is_ok();
-    }
 }
 
 impl Inner {
-    fn resolve_name(&self, address: &str) {
-        let result = address.to_socket_addrs().map(Vec::from_iter);
-        let mut names = self.names.lock();
-        let Some(name) = names.get_mut(address) else { return };
-        name.is_resolving = false;
-        name.resolved_at = Some(Instant::now());
-        name.refresh_at = Some(Instant::now() + if result.is_ok() { NAME_LIFETIME } else { RESOLUTION_RETRY_DELAY });
-        match result {
-            // The witness may listen on only one IP version. It ignores the second copy of a request.
-            Ok(addresses) => {
-                let find_first = |is_ipv4| addresses.iter().find(|address| address.is_ipv4() == is_ipv4).copied();
-                name.addresses = [true, false].into_iter().filter_map(find_first).collect();
-            }
-            Err(error) => tracing::debug!(address, %error, "cannot resolve the address of a witness"),
-        }
-        if let Some(datagram) = name.pending_datagram.take() {
-            self.send_datagram(&name.addresses, &datagram);
+    fn get_witness<'a>(&self, witnesses: &'a mut HashMap<String, NamedWitness>, address: &str) -> &'a mut NamedWitness {
+        let create_witness =
+            || NamedWitness { name: self.names.get_name(address), is_unanswered: false, pending_datagram: None };
+        witnesses.entry(address.to_owned()).or_insert_with(create_witness)
+    }
+
+    fn send_pending_datagram(&self, address: &str) {
+        if let Some(witness) = self.witnesses.lock().get_mut(address)
+            && let Some(datagram) = witness.pending_datagram.take()
+        {
+            self.send_datagram(&witness.name.list_addresses(), &datagram);
         }
     }
 
@@ -161,22 +153,24 @@ fn bind_socket(address: IpAddr) -> io::Result<UdpSocket> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
     use super::*;
+
+    const NAME: &str = "witness.invalid:1";
 
     #[test]
     fn a_name_is_resolved_again_once_its_witness_does_not_answer() {
         for is_answered in [true, false] {
             let witness = UdpSocket::bind("127.0.0.1:0").unwrap();
-            let socket = LeaseSocket::new(None).unwrap();
-            let name = Name {
-                addresses: vec![witness.local_addr().unwrap()],
-                refresh_at: Some(Instant::now() + 100 * NAME_LIFETIME),
-                resolved_at: Instant::now().checked_sub(RESOLUTION_RETRY_DELAY),
-                ..Name::default()
-            };
-            let resolved_at = name.resolved_at;
-            socket.0.names.lock().insert("localhost:1".into(), name);
-            socket.send("localhost:1", b"request");
+            let (address, lookup_count) = (witness.local_addr().unwrap(), Arc::new(AtomicUsize::new(0)));
+            let shared_count = lookup_count.clone();
+            let names = NameCache::new(move |_| {
+                shared_count.fetch_add(1, Ordering::Relaxed);
+                Ok(vec![address])
+            });
+            let socket = LeaseSocket::with_names(None, names.clone()).unwrap();
+            socket.send(NAME, b"request");
             let (_, agent) = witness.recv_from(&mut [0; 8]).unwrap();
             if is_answered {
                 witness.send_to(b"reply", agent).unwrap();
@@ -185,9 +179,23 @@ mod tests {
                     socket.receive_all(|_| reply_count += 1);
                 }
             }
-            socket.send("localhost:1", b"request");
-            let name = &socket.0.names.lock()["localhost:1"];
-            assert_eq!(name.is_resolving || name.resolved_at != resolved_at, !is_answered);
+            std::thread::sleep(UNANSWERED_NAME_LIFETIME);
+            socket.send(NAME, b"request");
+            names.get_name(NAME).wait_for_lookup(Duration::MAX);
+            assert_eq!(lookup_count.load(Ordering::Relaxed), if is_answered { 1 } else { 2 });
+        }
+    }
+
+    #[test]
+    fn request_goes_to_every_inherited_address_while_lookups_fail() {
+        let witnesses = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let names = NameCache::new(|_| Err(io::ErrorKind::TimedOut.into()));
+        let addresses = witnesses.iter().map(|witness| witness.local_addr().unwrap()).collect();
+        names.inherit_addresses([(NAME.to_owned(), addresses)].into());
+        LeaseSocket::with_names(None, names).unwrap().send(NAME, b"request");
+        for witness in witnesses {
+            witness.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            assert_eq!(witness.recv(&mut [0; 8]).unwrap(), b"request".len());
         }
     }
 }

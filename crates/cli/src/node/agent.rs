@@ -15,7 +15,7 @@ use epochwall_agent::{
 use epochwall_client::types::PortState;
 use epochwall_datapath::{DatapathConfig, DropReason};
 use epochwall_transport::renewal::run_agent_renewals;
-use epochwall_transport::{Endpoint, Role};
+use epochwall_transport::{Endpoint, Role, poll_on_blocking_threads};
 
 use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
 use super::{CommonArgs, Node, parse_address, watch_stop_signals};
@@ -64,8 +64,10 @@ pub fn run_agent(arguments: AgentArgs) -> Result<()> {
                 agent.get_directory().relays.iter().map(|relay| &relay.address).chain(&seeds).cloned().collect()
             })
         };
-        tokio::spawn(run_agent_renewals(endpoint.clone(), list_addresses, agent.subscribe_to_session()));
-        tokio::spawn(endpoint.clone().watch_credentials());
+        // Both tasks read the certificate's files, for which no renewal of the lease may wait.
+        let renewals = run_agent_renewals(endpoint.clone(), list_addresses, agent.subscribe_to_session());
+        tokio::spawn(poll_on_blocking_threads(renewals));
+        tokio::spawn(poll_on_blocking_threads(endpoint.clone().watch_credentials()));
         let (monitored, metrics_address) = (agent.clone(), arguments.common.metrics_listen);
         let start_monitoring = move || {
             let (measured, checked) = (monitored.clone(), monitored.clone());

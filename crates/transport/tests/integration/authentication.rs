@@ -165,3 +165,24 @@ fn unusable_credentials_are_reported_with_the_file_name() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[tokio::test]
+async fn agent_opens_links_and_runs_its_tasks_while_a_read_of_its_credentials_is_stalled() {
+    let fixture = Fixture::new();
+    let ((_, listener), agent) = (fixture.start_store(&[SERVICE]).await, fixture.create_endpoint(Role::Agent, "host"));
+    // A reader of a FIFO blocks until a writer has closed it.
+    let path = agent.get_renewal_file().to_owned();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let (finished_sender, finished) = std::sync::mpsc::channel();
+    let end_stall = std::thread::spawn(move || {
+        let result = finished.recv_timeout(std::time::Duration::from_secs(120));
+        let _writer = fs::File::options().read(true).write(true).open(&path).unwrap();
+        fs::remove_file(path).unwrap();
+        result
+    });
+    for _ in 0..2 {
+        connect_to_store(&agent, &listener).await.unwrap();
+    }
+    let _ = finished_sender.send(());
+    end_stall.join().unwrap().expect("the handshakes waited for the read");
+}
