@@ -7,7 +7,7 @@ use epochwall_protocol::feature_level::{AgentLevel, FEATURE_LEVEL};
 use epochwall_protocol::lineage::{Era, Position, get_era};
 use epochwall_protocol::messages::{
     AbandonedSession, AgentToRelay, ChainedEffect, EncodedTrue, HostDescription, Report, SessionKey, SessionOffer,
-    SessionRequest, SessionSecret, WitnessView,
+    SessionRequest, SessionSecret, WitnessSet, WitnessView,
 };
 use epochwall_protocol::timing::SESSION_RETRY_INTERVAL;
 use epochwall_protocol::{HistoryId, Revision, Term, Time, compute_digest};
@@ -142,6 +142,16 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn get_session_terms(&self) -> Option<&epochwall_protocol::messages::SessionTerms> {
         self.get_renewer().map(Renewer::get_terms)
+    }
+
+    /// Returns the sets at which the session may renew.
+    pub fn list_witness_sets(&self) -> impl Iterator<Item = &WitnessSet> {
+        self.get_renewer().into_iter().flat_map(Renewer::list_sets)
+    }
+
+    /// Returns the host's zone if the session can renew at no other zone's witnesses.
+    pub fn get_bound_zone(&self) -> Option<&str> {
+        self.get_session_terms()?.zone.as_ref().and(self.config.zone.as_deref())
     }
 
     pub fn has_lease(&self, now: Time) -> bool {

@@ -324,6 +324,11 @@ impl Renewer {
         &self.view
     }
 
+    /// Returns the sets at which the session may renew.
+    pub fn list_sets(&self) -> impl Iterator<Item = &WitnessSet> {
+        self.view.sets.iter().filter(|set| is_bound_to_set(&self.terms, set))
+    }
+
     /// Returns whether a majority of the set that is asked first has let a request time out, and not replied since.
     pub fn is_first_set_unreachable(&self) -> bool {
         self.sets.first().is_some_and(|set| !set.is_responsive())

@@ -31,6 +31,10 @@ impl Channel {
         self.deadline = Instant::now() + timeout;
     }
 
+    pub fn get_deadline(&self) -> Instant {
+        self.deadline
+    }
+
     pub fn send_message(&mut self, message: &impl Serialize) -> io::Result<()> {
         let mut frame = vec![0; 8];
         epochwall_encoding::encode_into(message, &mut frame);

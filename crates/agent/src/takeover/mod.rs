@@ -14,8 +14,9 @@
 //!
 //! The last `()` is the commit point: the successor sends and writes nothing until it has written it, and the predecessor carries on
 //! only once it can no longer be written. Frames wait in the devices' queues while the workers are suspended.
-//! The flow caches forward throughout. The successor judges their slots after the commit point, before it reports anything.
+//! The flow caches forward throughout. The successor judges their slots once its workers have resumed.
 
+mod addresses;
 mod channel;
 mod predecessor;
 mod preload;
@@ -29,6 +30,8 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use epochwall_agent_core::{SavedAdditions, SavedAgent};
 use epochwall_datapath::{BacklogPosition, PortId, SavedDevice, SavedFilterState};
+use epochwall_encoding::{Extension, tags};
+use epochwall_names::SavedAddresses;
 use epochwall_policy::Id;
 use epochwall_protocol::feature_level::AgentLevel;
 use epochwall_protocol::messages::EncodedTrue;
@@ -58,6 +61,7 @@ struct Request {
     fixed_settings: String,
     newest_format_version: u32,
     feature_level: AgentLevel,
+    zone: Extension<String, { tags::TAKEOVER_ZONE }>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +87,10 @@ struct Snapshot {
     handoff_address: String,
     encoded_true: EncodedTrue,
     additions: SavedAdditions,
+    /// Absent before release 0.5.
+    addresses: Extension<SavedAddresses, { tags::TAKEOVER_ADDRESSES }>,
+    /// Set if every gate and every cached flow follows the rules in `agent`.
+    has_current_slots: Extension<(), { tags::TAKEOVER_HAS_CURRENT_SLOTS }>,
 }
 
 /// Followed by the descriptors of the probe socket, if any, and of each port's guest side and uplink.

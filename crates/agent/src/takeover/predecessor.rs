@@ -1,5 +1,6 @@
 //! The running agent's side of a takeover.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ffi::OsStr;
 use std::io;
@@ -16,6 +17,9 @@ use epochwall_agent_core::SavedAgent;
 use epochwall_datapath::{
     ConnectionTable, Descriptors, PortBacklogs, PortDevices, PortId, SavedDevice, unpin_all_threads,
 };
+use epochwall_encoding::Extension;
+use epochwall_names::NameCache;
+use epochwall_policy::Id;
 use epochwall_protocol::feature_level::FEATURE_LEVEL;
 use sd_notify::NotifyState;
 use tokio::net::{UnixListener, UnixStream};
@@ -73,8 +77,9 @@ impl AgentNode {
         let _attempt = self.launcher.attempt.try_lock().context("a restart is already in progress")?;
         let mut command = Command::new(&self.launcher.executable);
         command.args(std::env::args_os().skip(1)).env(TAKE_OVER_VARIABLE, "true").kill_on_drop(true);
-        let mut child =
-            command.spawn().with_context(|| format!("cannot run {}", self.launcher.executable.display()))?;
+        // The call returns only once the binary has been read.
+        let child = tokio::task::spawn_blocking(move || command.spawn()).await?;
+        let mut child = child.with_context(|| format!("cannot run {}", self.launcher.executable.display()))?;
         let status = tokio::time::timeout(SUCCESSOR_TIMEOUT, child.wait()).await;
         let status = status.with_context(|| format!("the successor did not take over within {SUCCESSOR_TIMEOUT:?}"))?;
         bail!("the successor ended with {}, and the agent's log says why", status?)
@@ -97,7 +102,7 @@ impl AgentNode {
         let successor_id = stream.peer_cred()?.pid().unwrap_or_default();
         tokio::time::timeout(SUCCESSOR_TIMEOUT, stream.readable()).await??;
         let mut channel = Channel::new(stream.into_std()?, self.compute_blocking_timeout())?;
-        let Request { oldest_format_version, fixed_settings, newest_format_version, feature_level } =
+        let Request { oldest_format_version, fixed_settings, newest_format_version, feature_level, zone } =
             channel.receive_message().context("cannot read the successor's request")?;
         let versions = oldest_format_version..=newest_format_version;
         if self.is_stopping() {
@@ -117,6 +122,13 @@ impl AgentNode {
             let reason = format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings);
             channel.send_message(&Answer::Refused(reason.clone()))?;
             bail!(reason);
+        } else if let Some(bound_zone) = self.read(|agent, _| agent.get_bound_zone().map(str::to_owned))
+            && zone.as_ref() != Some(&bound_zone)
+        {
+            let reason =
+                format!("the session uses the witnesses of zone {bound_zone}; only a full restart can change --zone");
+            channel.send_message(&Answer::Refused(reason.clone()))?;
+            bail!(reason);
         } else {
             channel.send_message(&Answer::Accepted { format_version: FORMAT_VERSION })?;
             // No other task may run between the return of this call and the end of the takeover.
@@ -125,7 +137,8 @@ impl AgentNode {
             // The exports have consumed changes that the targets of staged migrations still need.
             self.send_state(&core, saved, &mut channel)
                 .inspect_err(|_| core.transfers.values().for_each(|to| to.resend_table()))?;
-            std::mem::forget(core);
+            // No task runs again, because this one does not yield. The flow log's thread needs `core` to name its last rules.
+            drop(core);
         }
         tracing::info!(successor_id, "a successor has taken over");
         if let Err(error) = sd_notify::notify(&[NotifyState::MainPid(successor_id.az::<u32>())]) {
@@ -173,13 +186,16 @@ impl AgentNode {
     }
 
     fn send_state(&self, core: &AgentCore, mut agent: SavedAgent, channel: &mut Channel) -> Result<()> {
+        let is_enforced = core.agent.get_position().is_some_and(|it| core.agent.get_applied_revision() >= it.revision);
         channel.send_message(&Snapshot {
+            has_current_slots: Extension(is_enforced.then_some(())),
             encoded_true: Default::default(),
             additions: std::mem::take(&mut agent.additions),
             agent,
-            tables: export_tables(core, ConnectionTable::export_all),
+            tables: export_tables(&core.tables, ConnectionTable::export_all, channel.get_deadline())?,
             listen_address: self.resources.listen_address,
             handoff_address: self.resources.handoff_address.clone(),
+            addresses: Extension::new(NameCache::get_shared().save_addresses()),
         })?;
         channel.send_descriptor(&self.resources.lock.file)?;
         channel.send_descriptor(&self.resources.api_listener)?;
@@ -220,8 +236,23 @@ impl AgentNode {
     }
 }
 
-fn export_tables(core: &AgentCore, export: fn(&ConnectionTable) -> Vec<Bytes>) -> TableChunks {
-    core.tables.iter().map(|(vm, table)| (vm.clone(), export(table))).collect()
+/// Fails once half of the time until `deadline` has passed, because encoding, sending and importing the chunks takes longer.
+fn export_tables(
+    tables: &BTreeMap<Id, Arc<ConnectionTable>>,
+    export: impl Fn(&ConnectionTable) -> Vec<Bytes>,
+    deadline: Instant,
+) -> io::Result<TableChunks> {
+    let started_at = Instant::now();
+    let timeout = deadline.saturating_duration_since(started_at) / 2;
+    let export_table = |(vm, table): (&Id, &Arc<ConnectionTable>)| {
+        let chunks = export(table);
+        let reason = || format!("the export of the connection tables exceeded {timeout:?}, its share of the lease");
+        match started_at.elapsed() < timeout {
+            true => Ok((vm.clone(), chunks)),
+            false => Err(io::Error::new(io::ErrorKind::TimedOut, reason())),
+        }
+    };
+    tables.iter().map(export_table).collect()
 }
 
 #[derive(Default)]
@@ -241,7 +272,7 @@ impl SavedPorts {
 
     fn send_remainder(self, core: &AgentCore, probe_socket: Option<&OwnedFd>, channel: &mut Channel) -> io::Result<()> {
         channel.send_message(&Remainder {
-            table_changes: export_tables(core, ConnectionTable::export_changes),
+            table_changes: export_tables(&core.tables, ConnectionTable::export_changes, channel.get_deadline())?,
             has_probe_socket: probe_socket.is_some(),
             ports: self.ports,
         })?;
@@ -252,6 +283,22 @@ impl SavedPorts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_table_is_exported_after_the_deadline_has_been_noticed() {
+        let datapath = epochwall_datapath::Datapath::start(&Default::default()).unwrap();
+        let tables =
+            BTreeMap::from(["a", "b", "c"].map(|vm| (vm.parse().unwrap(), datapath.create_connection_table())));
+        for (timeout, expected_count) in [(Duration::ZERO, 1), (Duration::from_secs(3_600), 3)] {
+            let export_count = std::cell::Cell::new(0);
+            let export = |table: &ConnectionTable| {
+                export_count.set(export_count.get() + 1);
+                table.export_all()
+            };
+            let result = export_tables(&tables, export, Instant::now() + timeout);
+            assert_eq!((result.is_ok(), export_count.get()), (!timeout.is_zero(), expected_count));
+        }
+    }
 
     #[test]
     fn successor_runs_through_the_symbolic_link_that_started_this_process() {

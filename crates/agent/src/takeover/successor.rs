@@ -15,10 +15,13 @@ use epochwall_clock::read_lease_clock;
 use epochwall_datapath::{
     Backlog, CopyHolder, Datapath, Descriptors, ImportError, PortBacklogs, PortDevice, PortDevices, PortId,
 };
+use epochwall_encoding::Extension;
+use epochwall_names::NameCache;
 use epochwall_protocol::Time;
 use epochwall_protocol::feature_level::{AgentLevel, FEATURE_LEVEL};
 use epochwall_transport::Endpoint;
 
+use super::addresses::{UnresolvedWitnesses, resolve_witnesses};
 use super::channel::Channel;
 use super::preload::PreloadedPolicies;
 use super::{
@@ -33,6 +36,8 @@ use crate::{AgentNode, AgentNodeConfig, Index, Resources};
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(15);
 /// Held until the commit point, so that the listeners and the links that follow it find free descriptors.
 const SPARE_DESCRIPTOR_COUNT: usize = 32;
+/// How long the first renewal may wait for the review of cached flows that may follow older rules.
+const STALE_SLOT_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub enum Takeover {
     /// The node forwards. It needs [`AgentNode::reattach_ports`], and a listener on `listen_address`, which is free once
@@ -45,6 +50,14 @@ pub enum Takeover {
 impl AgentNode {
     /// Blocks the calling thread. The runtime must be single-threaded, so that no task acts before the commit point.
     pub fn take_over(config: &AgentNodeConfig, endpoint: &Endpoint) -> Result<Takeover> {
+        Self::attempt_takeover(config, endpoint).or_else(|error| {
+            // The predecessor continues meanwhile.
+            error.downcast::<UnresolvedWitnesses>()?.wait_for_lookups();
+            Self::attempt_takeover(config, endpoint)
+        })
+    }
+
+    fn attempt_takeover(config: &AgentNodeConfig, endpoint: &Endpoint) -> Result<Takeover> {
         let path = config.data_directory.join(SOCKET_NAME);
         let stream = match SocketPath::open(&path).and_then(|path| UnixStream::connect(path.get_short_path())) {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused) => {
@@ -58,6 +71,7 @@ impl AgentNode {
             fixed_settings: config.fixed_settings.clone(),
             newest_format_version: FORMAT_VERSION,
             feature_level: AgentLevel::new(FEATURE_LEVEL),
+            zone: Extension(config.zone.clone()),
         };
         let answer = match channel.send_message(&request).and_then(|()| channel.receive_message()) {
             // The agent is exiting. If it is not, it keeps the directory's lock.
@@ -90,7 +104,9 @@ impl AgentNode {
         config: &AgentNodeConfig,
         endpoint: &Endpoint,
         channel: &mut Channel,
-        Snapshot { mut agent, tables, listen_address, handoff_address, additions, .. }: Snapshot,
+        Snapshot {
+            mut agent, tables, listen_address, handoff_address, additions, addresses, has_current_slots, ..
+        }: Snapshot,
         policies: &PreloadedPolicies,
         has_flow_caches: bool,
     ) -> Result<Takeover> {
@@ -99,6 +115,10 @@ impl AgentNode {
         check_clock_reading(agent.get_clock_reading(), now)?;
         agent.additions = additions;
         let agent = Agent::resume(config.create_agent_config(endpoint, &handoff_address), agent, now);
+        match addresses.0 {
+            Some(addresses) => NameCache::get_shared().inherit_addresses(addresses),
+            None => resolve_witnesses(NameCache::get_shared(), agent.list_witness_sets())?,
+        }
         let resources = Resources {
             lock: DirectoryLock::from_locked_file(channel.receive_descriptor()?.into())?,
             api_listener: channel.receive_descriptor()?.into(),
@@ -130,11 +150,12 @@ impl AgentNode {
         if let Err(error) = node.datapath.resume(descriptors) {
             tracing::warn!(%error, "cannot resume a port");
         }
+        let (load_us, pause_us) = ((loaded_at - started_at).as_micros(), loaded_at.elapsed().as_micros());
+        node.review_inherited_slots(has_current_slots.is_some());
         {
             let mut core = node.core.lock();
             deferred_actions.into_iter().for_each(|action| node.perform_action(&mut core, action));
         }
-        let (load_us, pause_us) = ((loaded_at - started_at).as_micros(), loaded_at.elapsed().as_micros());
         tracing::info!(load_us, pause_us, "took over from the previous process");
         node.update(|_, _| ());
         // A predecessor of an earlier release passes on no table that it has yet to restore.
@@ -143,6 +164,16 @@ impl AgentNode {
         node.spawn_tasks();
         node.serve_local_sockets();
         Ok(Takeover::Complete { node, listen_address })
+    }
+
+    /// Call this before the first report or renewal. Those claim the newest rules, so a slot that may follow older ones must be
+    /// judged or suspended by then. Current slots are judged between later events.
+    fn review_inherited_slots(&self, are_current: bool) {
+        if are_current {
+            return self.review_deferred.notify_one();
+        }
+        let deadline = Instant::now() + STALE_SLOT_TIMEOUT;
+        while self.datapath.continue_slot_reviews(Instant::now() >= deadline) {}
     }
 
     /// Performs the actions that only this process's suspended workers see, and returns the others. The predecessor may

@@ -32,6 +32,7 @@ fn first_exchange_never_changes() {
         fixed_settings: "abc".into(),
         newest_format_version: 8,
         feature_level: Default::default(),
+        zone: Default::default(),
     };
     assert_eq!(encode(&request), &b"\x07\x03abc\x08"[..]);
     let accepted = Answer::Accepted { format_version: 8 };
@@ -55,8 +56,12 @@ fn takeover_messages_match_their_version() {
         handoff_address,
         encoded_true: Default::default(),
         additions,
+        addresses: Default::default(),
+        has_current_slots: Default::default(),
     };
     assert_eq!(encode(&snapshot), expected);
+    let snapshot = encode(&Snapshot { has_current_slots: Extension::new(()), ..snapshot });
+    assert!(epochwall_encoding::decode::<Snapshot>(&snapshot).unwrap().has_current_slots.is_some());
     let ports = vec![(parse_id("vm").into(), [SavedDevice::Tap, SavedDevice::PacketSocket])];
     let remainder = Remainder { table_changes: tables, has_probe_socket: false, ports };
     assert_eq!(encode(&remainder), &b"\x01\x02vm\x01\x05chunk\x00\x01\x02vm\x01\x00"[..]);

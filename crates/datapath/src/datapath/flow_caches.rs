@@ -27,7 +27,9 @@ impl Datapath {
     /// Lets `cache` forward for the port `id`, which has two packet sockets or is yet to be attached.
     ///
     /// When the call returns, also with an error, the cache forwards only what the published gates and lease permit. The
-    /// slots that an earlier process has left in it count again once the VM's gate opens in their epoch.
+    /// slots that an earlier process has left in it count again once the VM's gate opens in their epoch. With
+    /// [deferred reviews](Self::enable_deferred_reviews), those of a cache that is still forwarding keep their permissions until
+    /// [`Self::continue_slot_reviews`] has judged them.
     pub fn add_flow_cache(&self, id: PortId, cache: FlowCache) -> io::Result<()> {
         let (publisher, mut ports, cache) = (self.publisher.lock(), self.ports.lock(), Arc::new(cache));
         if ports.is_stopped || ports.flow_caches.get_cache(&id).is_some() {

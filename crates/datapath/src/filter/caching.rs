@@ -93,7 +93,7 @@ impl VmState {
             self.connections.suspend_slots();
             (0..RESTART_REVIEW_TURNS).all(|_| self.review_slots(gate, nic, position, now));
         } else {
-            while self.review_slots(gate, nic, position, now) {}
+            self.revoke_slots(gate, true, now);
         }
     }
 

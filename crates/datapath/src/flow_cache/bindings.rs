@@ -122,11 +122,15 @@ impl CacheBindings {
         self.former_hit_count + self.ports.values().flat_map(|port| port.cache.count_hits()).sum::<u64>()
     }
 
-    /// `id` has no cache yet. What an earlier process has left in `cache` is judged under `gates` before the call returns.
+    /// `id` has no cache yet. What an earlier process has left in `cache` is judged under `gates`: with a
+    /// [`Self::review_time_limit`] by [`Self::continue_reviews`], and otherwise before the call returns.
     pub fn add_cache(&mut self, id: PortId, cache: Arc<FlowCache>, lease_deadline: Duration, gates: &Gates) {
         self.follow_lease(lease_deadline);
         let mut port = PortCache { cache, binding: None };
-        port.follow_gate(&id, lease_deadline, gates.find(id.vm.as_str()), u64::MAX);
+        let end_time = self.review_time_limit.map_or(u64::MAX, |_| 0);
+        if !port.follow_gate(&id, lease_deadline, gates.find(id.vm.as_str()), end_time) {
+            self.deferred_ports.insert(id.clone());
+        }
         port.cache.set_active(true);
         self.ports.insert(id, port);
     }

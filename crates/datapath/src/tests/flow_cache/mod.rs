@@ -219,6 +219,26 @@ fn an_overdue_review_leaves_no_revoked_slot() {
 }
 
 #[test]
+fn an_inherited_cache_forwards_until_its_deferred_review() {
+    for is_overdue in [false, true] {
+        let mut vm = CachedVm::new(&[allow_port(Egress, 80), allow_port(Egress, 81)]);
+        let replies = [80, 81].map(|port| vm.open_flow([9, port])[1].clone());
+        let (cache, chunks) = (vm.port.cache.clone(), vm.table.export_all());
+        vm.table = Arc::new(ConnectionTable::new(vm.config));
+        chunks.iter().for_each(|chunk| vm.table.import(chunk).unwrap());
+        vm.plain.set_rules(&[allow_port(Egress, 81)]);
+        vm.port.bindings = Default::default();
+        vm.port.bindings.review_time_limit = Some(u64::from(u32::MAX));
+        vm.port.set_gate(Some(vm.get_gate()));
+        let gates = crate::gate::Gates::new(&[vm.get_gate()]);
+        vm.port.bindings.add_cache(vm.port.id.clone(), cache, Duration::MAX, &gates);
+        assert_eq!(list_hits(&vm, &replies), [true, true], "the slots were judged before the ports could resume");
+        assert!(!vm.port.continue_reviews(is_overdue));
+        assert_eq!(list_hits(&vm, &replies), [false, !is_overdue]);
+    }
+}
+
+#[test]
 fn a_deferred_review_ends_with_its_gate_or_its_cache() {
     let changes: [fn(&mut CachedVm); 2] =
         [|vm| vm.port.set_gate(None), |vm| vm.port.bindings.remove_cache(&vm.port.id)];
