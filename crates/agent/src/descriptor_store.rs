@@ -5,28 +5,31 @@
 //!
 //! Without the descriptor of a flow cache, the next process needs `CAP_SYS_ADMIN` to continue it.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use epochwall_datapath::{DeviceKind, KernelDevice, PortDevice, PortDevices, PortId, compute_stable_hash};
 use sd_notify::NotifyState;
 
-/// systemd ignores a longer name (`sd_notify(3)`), as that of a port with two ids of 128 characters is.
-const MAX_NAME_LENGTH: usize = 255;
+/// systemd passes all names in one variable of at most 128 KiB (`execve(2)`), and the unit stores up to 4,096 descriptors.
+const MAX_NAME_LENGTH: usize = 30;
+/// Of the names that an agent of release 0.4 has stored before a reload.
+const FORMER_NAME_LENGTH: usize = 255;
 
 /// Followed by the id of a BPF map. No port's name has a space.
 const MAP_NAME_PREFIX: &str = "flow cache ";
 
-fn shorten_name(port: &str) -> String {
-    if port.len() <= MAX_NAME_LENGTH {
+fn shorten_name(port: &str, max_length: usize) -> String {
+    if port.len() <= max_length {
         return port.to_owned();
     }
-    format!("{port:.*}#{:016x}", MAX_NAME_LENGTH - 17, compute_stable_hash(port.as_bytes()))
+    format!("{port:.*}#{:016x}", max_length - 17, compute_stable_hash(port.as_bytes()))
 }
 
 /// Replaces the stored sockets of `port`. A TAP is not stored, because the next process could not open it then.
 pub(crate) fn store_sockets(port: &PortId, PortDevices { guest, uplink }: &PortDevices) {
-    let name = shorten_name(&port.to_string());
-    remove_sockets(&name);
+    let name = shorten_name(&port.to_string(), MAX_NAME_LENGTH);
+    remove_sockets(&port.to_string());
     let sockets = [guest, uplink].into_iter().filter_map(|device| match device {
         PortDevice::Kernel(KernelDevice { kind: DeviceKind::PacketSocket, descriptor, .. }) => Some(descriptor.as_fd()),
         _ => None,
@@ -42,8 +45,10 @@ pub(crate) fn store_sockets(port: &PortId, PortDevices { guest, uplink }: &PortD
 }
 
 pub(crate) fn remove_sockets(port: &str) {
-    if let Err(error) = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(&shorten_name(port))]) {
-        tracing::warn!(port, %error, "cannot remove the port's sockets from systemd");
+    for name in BTreeSet::from([MAX_NAME_LENGTH, FORMER_NAME_LENGTH].map(|length| shorten_name(port, length))) {
+        if let Err(error) = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(&name)]) {
+            tracing::warn!(port, %error, "cannot remove the port's sockets from systemd");
+        }
     }
 }
 
@@ -105,8 +110,9 @@ mod tests {
 
     #[test]
     fn the_longest_ports_have_distinct_names_that_systemd_accepts() {
-        let [first, second] = ["a", "b"].map(|nic| shorten_name(&format!("{:v<128}/{nic:n>128}", "")));
+        let [first, second] = ["a", "b"].map(|nic| shorten_name(&format!("{:v<128}/{nic:n>128}", ""), MAX_NAME_LENGTH));
         assert_ne!(first, second);
-        assert_eq!((first.len(), &first), (MAX_NAME_LENGTH, &shorten_name(&first)));
+        assert_eq!(first, shorten_name(&first, MAX_NAME_LENGTH));
+        assert!("LISTEN_FDNAMES=".len() + 4096 * (first.len() + 1) <= 128 << 10);
     }
 }

@@ -151,7 +151,11 @@ impl LinkState {
 /// Such a member has no master, and the switch's packet socket gets each frame before any filter does. The socket's BPF
 /// program tells it from that of a capture, a DHCP client or the agent, without access to the switch's database.
 #[derive(Clone, Debug, Default)]
-pub struct UserSpaceMembers(BTreeSet<u32>);
+pub struct UserSpaceMembers {
+    indexes: BTreeSet<u32>,
+    /// The interfaces that have any packet socket. `None` if the kernel cannot list those.
+    bound_indexes: Option<BTreeSet<u32>>,
+}
 
 impl UserSpaceMembers {
     /// Without `CAP_NET_ADMIN` or the kernel's `CONFIG_PACKET_DIAG`, the set is empty.
@@ -166,18 +170,28 @@ impl UserSpaceMembers {
         const SWITCH_PROGRAM: &str = "4,40 0 0 4294963204,21 0 1 4,6 0 0 0,6 0 0 65535";
         let request = [&[AF_PACKET, 0, 0, 0, 0, 0, 0, 0][..], &SHOWN_ATTRIBUTES.to_ne_bytes(), &[0; 8]].concat();
         let sockets = match send_request(Some(SOCK_DIAG), SOCK_DIAG_BY_FAMILY, NLM_F_DUMP, &request) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::PROTONOSUPPORT)) => {
+                return Ok(Self::default());
+            }
             result => result?,
         };
-        let find_member = |socket: &Vec<u8>| {
-            let attributes = socket.get(16..)?;
-            let program = crate::filters::format_program(find_attribute(attributes, &[PACKET_DIAG_FILTER])?);
-            read_u32(find_attribute(attributes, &[PACKET_DIAG_INFO])?, 0).filter(|_| program == SWITCH_PROGRAM)
+        let find_index = |socket: &Vec<u8>| read_u32(find_attribute(socket.get(16..)?, &[PACKET_DIAG_INFO])?, 0);
+        let is_switch = |socket: &&Vec<u8>| {
+            let program = socket.get(16..).and_then(|attributes| find_attribute(attributes, &[PACKET_DIAG_FILTER]));
+            program.is_some_and(|program| crate::filters::format_program(program) == SWITCH_PROGRAM)
         };
-        Ok(Self(sockets.iter().filter_map(find_member).collect()))
+        Ok(Self {
+            indexes: sockets.iter().filter(is_switch).filter_map(find_index).collect(),
+            bound_indexes: Some(sockets.iter().filter_map(find_index).collect()),
+        })
     }
 
     pub fn contains_interface(&self, index: u32) -> bool {
-        self.0.contains(&index)
+        self.indexes.contains(&index)
+    }
+
+    /// Whether it is certain that no switch in user space reads the interface.
+    pub(crate) fn excludes_interface(&self, index: u32) -> bool {
+        self.bound_indexes.as_ref().is_some_and(|indexes| !indexes.contains(&index))
     }
 }

@@ -1,13 +1,13 @@
-//! The membership of a plugged uplink's peer in a Linux bridge. Every function blocks.
+//! The membership of a plugged uplink's peer in its bridge. Every function blocks.
 //!
-//! The kernel forgets a member's bridge and flags when the bridge is deleted. The peer's alias keeps them, for the agent to
+//! The kernel forgets a member's bridge and flags when a Linux bridge is deleted. The peer's alias keeps them, for the agent to
 //! restore.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
-use crate::LinkState;
 use crate::names::{ALIAS_PREFIX, InterfaceNames};
 use crate::netlink::{encode_attribute, find_attribute};
+use crate::{LinkState, UserSpaceMembers};
 
 /// The name, the `IFLA_BRPORT` type and the default of each flag that affects which frames a member gets or may send.
 const FLAGS: [(&str, u16, u8); 14] = [
@@ -109,28 +109,50 @@ impl Membership {
 pub enum PeerDefect {
     /// It is up and in no bridge, so the port passes no frame.
     NoBridge(LinkState),
+    /// It is up, and Open vSwitch does not read it. Its settings were in the switch's database, so the agent cannot add it.
+    NoSwitch(LinkState),
+    /// Its Linux bridge, which has this name, is down.
+    BridgeDown(String),
     /// Its alias does not have its present bridge and flags.
     OutdatedAlias(LinkState, Membership),
 }
 
 impl PeerDefect {
-    /// Returns `None` also for an uplink that `port plug` has not created for a Linux bridge.
-    pub fn inspect_peer(uplink: &LinkState) -> Result<Option<Self>> {
+    /// Returns `None` also for an uplink that `port plug` has not created.
+    pub fn inspect_peer(uplink: &LinkState, members: &UserSpaceMembers) -> Result<Option<Self>> {
         let peer = uplink.peer_index.map(LinkState::read_by_index).transpose()?.flatten();
         // `port plug` sets it up last.
-        let Some(peer) = peer.filter(|peer| peer.is_up && InterfaceNames::is_bridge_peer(&peer.name)) else {
-            return Ok(None);
+        let Some(peer) = peer.filter(|peer| peer.is_up) else { return Ok(None) };
+        let Some(is_for_switch) = InterfaceNames::parse_peer(&peer.name) else { return Ok(None) };
+        let Some(master_index) = peer.master_index else {
+            // A list of sockets can omit one while others are closed, and `members` may be older than the peer.
+            let is_absent = |members: &UserSpaceMembers| members.excludes_interface(peer.index);
+            return Ok(match is_for_switch {
+                true => (is_absent(members) && is_absent(&UserSpaceMembers::read_sockets()?))
+                    .then_some(Self::NoSwitch(peer)),
+                false => Some(Self::NoBridge(peer)),
+            });
         };
-        Ok(match Membership::read_member(&peer)? {
-            None if peer.master_index.is_none() => Some(Self::NoBridge(peer)),
-            Some(membership) if membership.format_alias() != peer.alias => Some(Self::OutdatedAlias(peer, membership)),
-            _ => None,
+        let Some(membership) = Membership::read_member(&peer)? else { return Ok(None) };
+        Ok(match LinkState::read_by_index(master_index)? {
+            _ if membership.format_alias() != peer.alias => Some(Self::OutdatedAlias(peer, membership)),
+            bridge => bridge.filter(|bridge| !bridge.is_up).map(|bridge| Self::BridgeDown(bridge.name)),
         })
     }
 
     /// Returns `None` if the defect stops no frame.
     pub fn describe_fault(&self) -> Option<String> {
-        let Self::NoBridge(peer) = self else { return None };
+        let peer = match self {
+            Self::NoBridge(peer) => peer,
+            Self::NoSwitch(peer) => {
+                return Some(format!(
+                    "{}: the uplink's peer is in no bridge; start Open vSwitch, or repeat `port plug`",
+                    peer.name
+                ));
+            }
+            Self::BridgeDown(bridge) => return Some(format!("{bridge}: the bridge is down")),
+            Self::OutdatedAlias(..) => return None,
+        };
         let remedy = match Membership::parse_alias(&peer.alias).filter(|membership| !membership.is_incomplete) {
             Some(membership) => format!("the agent adds it once the bridge {} exists", membership.bridge),
             None => "repeat `port plug`, and restore the member's VLANs and static addresses".to_owned(),
@@ -140,6 +162,7 @@ impl PeerDefect {
 
     pub fn repair_peer(&self) -> Result<()> {
         match self {
+            Self::NoSwitch(_) | Self::BridgeDown(_) => bail!(self.describe_fault().unwrap_or_default()),
             Self::OutdatedAlias(peer, membership) => Ok(peer.set_alias(&membership.format_alias())?),
             Self::NoBridge(peer) => {
                 let membership = Membership::parse_alias(&peer.alias).filter(|membership| !membership.is_incomplete);

@@ -35,10 +35,11 @@ impl InterfaceNames {
         self.format_with_prefix(if is_open_vswitch { SWITCH_PEER_PREFIX } else { "ewb" })
     }
 
-    /// Whether `name` is a result of [`Self::format_peer`] for a Linux bridge.
-    pub fn is_bridge_peer(name: &str) -> bool {
-        name.strip_prefix("ewb")
-            .is_some_and(|hash| hash.len() == 12 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()))
+    /// If `name` is a result of [`Self::format_peer`], returns whether it is for Open vSwitch.
+    pub fn parse_peer(name: &str) -> Option<bool> {
+        let (prefix, hash) = name.split_at_checked(3)?;
+        let is_hash = hash.len() == 12 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
+        (is_hash && [SWITCH_PEER_PREFIX, "ewb"].contains(&prefix)).then_some(prefix == SWITCH_PEER_PREFIX)
     }
 
     /// A Linux bridge takes the lowest address of its members, which a new member must not change.

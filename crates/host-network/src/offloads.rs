@@ -19,11 +19,11 @@ const ETHTOOL_A_BITSET_BITS: u16 = 3;
 const ETHTOOL_A_BITSET_BITS_BIT: u16 = 1;
 const ETHTOOL_A_BITSET_BIT_NAME: u16 = 2;
 
-/// A virtio header cannot describe SCTP's offloads. It describes UDP segmentation from Linux 6.2.
+/// A virtio header cannot describe SCTP's offloads, or the frames that `rx-gro-list` has merged. It describes UDP segmentation from Linux 6.2.
 fn list_unsupported_features(kernel_release: &str) -> Vec<&'static str> {
     let version = Vec::from_iter(kernel_release.split(['.', '-']).map_while(|number| number.parse::<u32>().ok()));
     let udp_features = ["tx-udp-segmentation"].into_iter().filter(|_| version[..] < [6, 2][..]);
-    ["tx-checksum-sctp", "tx-sctp-segmentation"].into_iter().chain(udp_features).collect()
+    ["tx-checksum-sctp", "tx-sctp-segmentation", "tx-gso-list"].into_iter().chain(udp_features).collect()
 }
 
 /// Blocks. It does nothing before Linux 5.7, whose ethtool has no netlink interface.

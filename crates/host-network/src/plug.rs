@@ -32,7 +32,8 @@ struct Plan<'a> {
     bridge: Bridge<'a>,
     tap: Option<Interface>,
     is_tap_bridged: bool,
-    has_uplink: bool,
+    /// The uplink and its peer, if they exist.
+    pair: Option<[Interface; 2]>,
     has_port: bool,
 }
 
@@ -159,16 +160,21 @@ impl<'a> Plan<'a> {
         }
         ensure!(spec.tap != spec.bridge, "--tap and --bridge are both {}", spec.tap);
         let bridge = Bridge::inspect(spec).await?;
-        let has_uplink = Interface::find(&names.format_uplink()).await?.is_some();
-        if has_uplink {
+        let mut pair = None;
+        if let Some(uplink) = Interface::find(&names.format_uplink()).await? {
             let advice = "the NIC is plugged into another bridge; run `port unplug` first";
             let peer = Interface::find(&names.format_peer(bridge.is_open_vswitch())).await?.context(advice)?;
             bridge.has_member(&peer).await.context(advice)?;
             bridge.require_earlier_options(&peer.ifname).await?;
+            pair = Some([uplink, peer]);
         }
         let mut is_tap_bridged = false;
         if let Some(tap) = &tap {
-            require_guest_interface(tap, spec, &names).await?;
+            // The agent checks a recreated TAP, and accepts whatever its port's TAP has gained.
+            if port.is_none() {
+                require_unused_interface(tap).await?;
+            }
+            require_guest_interface(tap, spec, &names)?;
             is_tap_bridged = bridge.has_member(tap).await?;
         }
         if let Some(tap) = tap.as_ref().filter(|_| is_tap_bridged) {
@@ -180,7 +186,7 @@ impl<'a> Plan<'a> {
             );
             bridge.require_replaceable(tap).await?;
         }
-        Ok(Self { spec, names, bridge, tap, is_tap_bridged, has_uplink, has_port: port.is_some() })
+        Ok(Self { spec, names, bridge, tap, is_tap_bridged, pair, has_port: port.is_some() })
     }
 
     /// Returns the TAP, the uplink and its peer.
@@ -194,7 +200,7 @@ impl<'a> Plan<'a> {
 
     async fn prepare_interfaces(&self) -> Result<()> {
         let [tap, uplink, peer] = &self.list_names();
-        if !self.has_uplink {
+        if self.pair.is_none() {
             self.bridge.delete_earlier_record(peer).await?;
             let mac = self.names.format_peer_mac();
             change_link(&["add", "name", uplink, "type", "veth", "peer", "name", peer, "address", &mac]).await?;
@@ -249,17 +255,19 @@ impl<'a> Plan<'a> {
         Ok(())
     }
 
-    /// Undoes [`Self::prepare_interfaces`] unless the NIC had a port. Returns `error`, with any further one.
+    /// Undoes [`Self::prepare_interfaces`]. Returns `error`, with any further one.
     async fn roll_back(&self, error: anyhow::Error) -> anyhow::Error {
         let restore_host = async {
-            if self.has_port {
-                return Ok(());
-            }
-            if !self.has_uplink {
+            if self.pair.is_none() {
                 delete_uplink(&self.names).await?;
             }
-            let Some(tap) = &self.tap else { return delete_created_taps(&self.names).await.map(drop) };
-            change_link(&["set", "dev", &tap.ifname, "mtu", &tap.mtu.to_string()]).await
+            if self.tap.is_none() {
+                delete_created_taps(&self.names).await?;
+            }
+            for interface in self.pair.iter().flatten().chain(&self.tap) {
+                change_link(&["set", "dev", &interface.ifname, "mtu", &interface.mtu.to_string()]).await?;
+            }
+            anyhow::Ok(())
         };
         match restore_host.await {
             Ok(()) => error,
@@ -268,15 +276,19 @@ impl<'a> Plan<'a> {
     }
 }
 
-/// Repeats the agent's checks for a TAP, because taking a wrong interface off its bridge would already do harm.
-async fn require_guest_interface(tap: &Interface, spec: &PlugSpec, names: &InterfaceNames) -> Result<()> {
-    let name = &tap.ifname;
-    ensure!(tap.is_tap() || tap.has_kind("veth"), "interface {name} is neither a TAP nor one end of a veth pair");
+/// Repeats the agent's checks, because changing the MTU of a wrong interface would already do harm.
+async fn require_unused_interface(tap: &Interface) -> Result<()> {
     tap.require_no_routable_address()?;
     tap.require_no_ipv4_address()?;
     if tap.master.is_some() {
         tap.require_no_upper_interface(&list_links().await?)?;
     }
+    Ok(())
+}
+
+fn require_guest_interface(tap: &Interface, spec: &PlugSpec, names: &InterfaceNames) -> Result<()> {
+    let name = &tap.ifname;
+    ensure!(tap.is_tap() || tap.has_kind("veth"), "interface {name} is neither a TAP nor one end of a veth pair");
     if let Some(alias) = tap.ifalias.as_ref().filter(|alias| alias.starts_with(ALIAS_PREFIX)) {
         ensure!(
             *alias == names.format_tap_alias(),

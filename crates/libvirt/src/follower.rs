@@ -80,7 +80,9 @@ impl DomainFollower {
         let status = host.read_status(&self.domain_name)?;
         let guest = status.as_ref().map(|status| status.guest);
         let mut errors = Vec::new();
-        if let Some(status) = status.as_ref().filter(|_| locked.record.is_active) {
+        // While a domain starts, its status can have an interface that the hook has yet to plug.
+        let has_started = !matches!(guest, Some(GuestState::Receiving | GuestState::Other));
+        if let Some(status) = status.as_ref().filter(|_| locked.record.is_active && has_started) {
             errors.extend(self.interfaces.disable_nics(&host, &locked, &status.domain).err());
         }
         if matches!(guest, Some(GuestState::Sending { .. })) || !locked.record.trackers.is_empty() {

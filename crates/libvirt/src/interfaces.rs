@@ -1,7 +1,7 @@
 //! The service keeps a running domain's ports equal to its interfaces. libvirt has no hook for a hot-plug, so a NIC without
 //! a port is disabled instead of refused.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -18,12 +18,21 @@ use crate::record::LockedRecord;
 const RETRY_DELAY_FACTOR: u32 = 10;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
+/// A hot-plugged interface can have the MAC address of another.
+type InterfaceKey = (MacAddress, Option<String>);
+
+fn get_key(interface: &Interface) -> InterfaceKey {
+    (interface.mac, interface.alias.clone())
+}
+
 #[derive(Default)]
 pub struct InterfaceFollower {
     /// The error of each interface's last plug, and the time of the next.
-    failures: HashMap<MacAddress, (String, Instant)>,
+    failures: HashMap<InterfaceKey, (String, Instant)>,
     /// By the NIC's description. `virsh` can wait for a job of libvirt, which must delay nothing else.
     virsh_tasks: HashMap<String, JoinHandle<()>>,
+    /// The descriptions of the NICs whose disabling has been logged.
+    logged_nics: HashSet<String>,
 }
 
 impl InterfaceFollower {
@@ -32,19 +41,25 @@ impl InterfaceFollower {
         self.virsh_tasks.retain(|_, task| !task.is_finished());
         let mut errors = Vec::new();
         for interface in domain.interfaces.iter().filter(|interface| !locked.record.has_plugged_port(interface)) {
-            let description = format!("the interface with mac {}", interface.mac);
-            match (interface.get_kernel_name(), &interface.alias) {
-                (Some(tap), _) => {
-                    errors.extend(host.isolate_tap(tap).with_context(|| format!("cannot disable {description}")).err())
-                }
-                (None, Some(alias)) if interface.is_host_device => self.detach_device(domain, description, alias),
-                (None, _) if interface.is_link_down => {}
-                (None, _) => self.start_virsh(
+            let alias = interface.alias.as_deref().unwrap_or_default();
+            let description = format!("the interface {alias} with mac {}", interface.mac);
+            let has_unique_mac = domain.interfaces.iter().filter(|other| other.mac == interface.mac).count() == 1;
+            if let Some(tap) = interface.get_kernel_name() {
+                errors.extend(host.isolate_tap(tap).with_context(|| format!("cannot disable {description}")).err());
+            } else if interface.is_host_device {
+                self.detach_device(domain, description, alias);
+            } else if !has_unique_mac {
+                // `domif-setlink` would select the first interface with the address. libvirt does not record this command,
+                // so it is repeated.
+                let command = serde_json::json!({"execute": "set_link", "arguments": {"name": alias, "up": false}});
+                self.start_virsh(
                     domain,
                     description,
-                    "domif-setlink",
-                    [interface.mac.to_string(), "down".to_owned()],
-                ),
+                    "qemu-monitor-command",
+                    ["--cmd".to_owned(), command.to_string()],
+                );
+            } else if !interface.is_link_down {
+                self.start_virsh(domain, description, "domif-setlink", [interface.mac.to_string(), "down".to_owned()]);
             }
         }
         for device in domain.host_devices.iter().filter(|device| device.is_nic()) {
@@ -62,9 +77,11 @@ impl InterfaceFollower {
     fn start_virsh(&mut self, domain: &Domain, description: String, command: &'static str, arguments: [String; 2]) {
         const RETRY_DELAY: Duration = Duration::from_secs(1);
         let (name, uuid) = (domain.name.clone(), domain.uuid.clone());
+        if self.logged_nics.insert(description.clone()) {
+            tracing::error!(domain = name, command, "disabling {description}, which cannot have a filter");
+        }
         self.virsh_tasks.entry(description.clone()).or_insert_with(|| {
             spawn_local(async move {
-                tracing::error!(domain = name, command, "disabling {description}, which cannot have a filter");
                 if let Err(error) = run_virsh(command, &uuid, &[&arguments[0], &arguments[1]]).await {
                     tracing::error!(domain = name, "cannot disable {description}: {error:#}");
                 }
@@ -78,19 +95,19 @@ impl InterfaceFollower {
         let mut errors = Vec::from_iter(host.unplug_ports(locked, &domain.interfaces).await.err());
         let mut interfaces =
             Vec::from_iter(domain.interfaces.iter().filter(|item| !locked.record.has_plugged_port(item)));
-        self.failures.retain(|mac, _| interfaces.iter().any(|interface| interface.mac == *mac));
-        interfaces.sort_by_key(|interface| self.failures.contains_key(&interface.mac));
+        self.failures.retain(|key, _| interfaces.iter().any(|interface| get_key(interface) == *key));
+        interfaces.sort_by_key(|interface| self.failures.contains_key(&get_key(interface)));
         for interface in interfaces {
-            let (mac, start) = (interface.mac, Instant::now());
-            if self.failures.get(&mac).is_none_or(|(_, retry_time)| start >= *retry_time) {
-                self.failures.remove(&mac);
+            let (mac, key, start) = (interface.mac, get_key(interface), Instant::now());
+            if self.failures.get(&key).is_none_or(|(_, retry_time)| start >= *retry_time) {
+                self.failures.remove(&key);
                 if let Err(error) = plug_running_interface(host, locked, domain, interface).await {
                     let retry_time = Instant::now() + (start.elapsed() * RETRY_DELAY_FACTOR).min(MAX_RETRY_DELAY);
-                    self.failures.insert(mac, (format!("{error:#}"), retry_time));
+                    self.failures.insert(key.clone(), (format!("{error:#}"), retry_time));
                 }
             }
             errors.extend(
-                self.failures.get(&mac).map(|(error, _)| anyhow!("the interface with mac {mac} has no port: {error}")),
+                self.failures.get(&key).map(|(error, _)| anyhow!("the interface with mac {mac} has no port: {error}")),
             );
         }
         join_errors(errors)

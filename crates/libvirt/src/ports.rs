@@ -33,7 +33,7 @@ fn is_replaceable(attached_tap: Option<&str>, tap: Option<&str>) -> bool {
 
 impl PortRecord {
     pub fn is_for_interface(&self, interface: &Interface) -> bool {
-        self.mac == interface.mac && (self.tap.is_none() || self.tap == interface.tap)
+        interface.kind == "ethernet" && self.mac == interface.mac && (self.tap.is_none() || self.tap == interface.tap)
     }
 
     /// Returns whether the TAP that was plugged still exists, and no other interface has its name.

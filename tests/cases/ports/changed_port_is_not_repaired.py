@@ -58,13 +58,15 @@ def recreate_bridge(cluster, peer):
     members = [link["ifname"] for link in json.loads(run_shell("ip -json link show master br0"))]
     run_shell(f"bridge link set dev {peer} isolated on")
     poll_condition(lambda: "isolated=1" in read_link(peer).get("ifalias", ""))
-    run_shell("ip link delete br0")
-    state = get_port_state(cluster, "guest")
+    states = []
+    for command in ("ip link set br0 down", "ip link delete br0"):
+        run_shell(command)
+        states.append(get_port_state(cluster, "guest"))
     run_shell("ip link add br0 up type bridge mcast_snooping 0")
     for member in set(members) - {peer}:
         run_shell(f"ip link set {member} master br0")
-    if state != "port_down":
-        return f"the state without a bridge is {state}"
+    if states != ["port_down"] * 2:
+        return f"the states while the bridge is down and deleted are {states}"
     if not poll_condition(lambda: read_link(peer)["linkinfo"].get("info_slave_data", {}).get("isolated")):
         return "the peer has not returned with its isolation"
     return None

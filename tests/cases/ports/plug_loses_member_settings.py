@@ -4,7 +4,7 @@
 Trigger: an isolated TAP is adopted, and its VM's rules allow every datagram.
 Expected (docs/hypervisor.md, Ports): the guest reaches another isolated member only once the uplink's flag is cleared.
 --open-vswitch: the members are `protected`. A repeat without the first command's `--vlan` is refused. A TAP that returns to the
-switch is down until a repeat removes it.
+switch is down until a repeat removes it, and a port whose peer has left the switch has a fault.
 """
 
 import sys
@@ -48,6 +48,9 @@ def check_case(machine):
     machine.switch.configure("set", "Port", "tap0", "tag=7")
     if machine.try_port_command(*command, *options).returncode != 0 or not poll_condition(machine.can_guest_reach_peer):
         violations.append("a repeat does not restore the port")
+    machine.switch.configure("del-port", uplink.replace("ewu", "ewo"))
+    if not machine.host.run_local_command("port", "list")[0]["disconnections"]:
+        violations.append("a port whose peer has left the switch has no fault")
     return violations
 
 

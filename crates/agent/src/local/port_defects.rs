@@ -99,7 +99,7 @@ impl AgentNode {
                 defects.extend(members.contains_interface(link.index).then_some(Defect::UserSpaceSwitch));
                 defects.extend((link.master_index.is_some() && !link.is_in_kernel_switch()).then_some(Defect::Master));
             } else {
-                defects.extend(PeerDefect::inspect_peer(link)?.map(Defect::Peer));
+                defects.extend(PeerDefect::inspect_peer(link, members)?.map(Defect::Peer));
             }
             defects.extend(link.alternative_names.contains(&format_closed_name(link)).then_some(Defect::Closed(index)));
         }

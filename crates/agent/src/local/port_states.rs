@@ -1,5 +1,6 @@
 //! Whether each NIC's port passes frames. Every answer reads the interfaces anew, so call these off the event loop.
 
+use std::cell::OnceCell;
 use std::io;
 
 use epochwall_client::types::{NicPort, PortState};
@@ -9,6 +10,9 @@ use epochwall_policy::Id;
 
 use super::ports::{PortRecord, find_drop_reason};
 use crate::AgentNode;
+
+/// Is read at most once for all ports of an answer.
+pub(super) type SharedMembers = OnceCell<io::Result<UserSpaceMembers>>;
 
 /// What keeps a recorded port from passing frames.
 pub(super) struct PortFaults {
@@ -28,18 +32,21 @@ impl PortFaults {
         record: &PortRecord,
         status: Option<&PortStatus>,
         failure: Option<&str>,
-        members: &io::Result<UserSpaceMembers>,
+        members: &SharedMembers,
     ) -> Self {
         let mut disconnections = status.map(|status| status.disconnections.clone()).unwrap_or_default();
         disconnections.extend(record.list_lost_interfaces());
         if status.is_none() {
             disconnections.push(format!("not attached: {}", failure.unwrap_or("the agent is attaching it")));
         }
-        let members = members.as_ref().map_err(|error| anyhow::anyhow!("cannot list the packet sockets: {error}"));
-        let (record, faults) = match members.and_then(|members| node.inspect_port(id, record, status, members)) {
-            Ok(inspection) => (inspection.record.clone(), inspection.list_faults()),
-            Err(_) if !record.has_interface() => (record.clone(), Vec::new()),
-            Err(error) => (record.clone(), vec![format!("cannot inspect the interfaces: {error:#}")]),
+        let inspect_port = || match members.get_or_init(UserSpaceMembers::read_sockets) {
+            Ok(members) => node.inspect_port(id, record, status, members),
+            Err(error) => anyhow::bail!("cannot list the packet sockets: {error}"),
+        };
+        let (record, faults) = match record.has_interface().then(inspect_port) {
+            None => (record.clone(), Vec::new()),
+            Some(Ok(inspection)) => (inspection.record.clone(), inspection.list_faults()),
+            Some(Err(error)) => (record.clone(), vec![format!("cannot inspect the interfaces: {error:#}")]),
         };
         disconnections.extend(faults);
         if disconnections.is_empty() && node.is_program_missing(id) {
@@ -63,10 +70,10 @@ impl PortFaults {
 impl AgentNode {
     /// Describes the primary NIC of `vm`, `additional_nics`, and any other NIC that has a port.
     pub(crate) fn describe_nics(&self, vm: &Id, additional_nics: Vec<Id>) -> Vec<NicPort> {
-        self.inspect_nics(vm, additional_nics, &UserSpaceMembers::read_sockets())
+        self.inspect_nics(vm, additional_nics, &SharedMembers::new())
     }
 
-    fn inspect_nics(&self, vm: &Id, additional_nics: Vec<Id>, members: &io::Result<UserSpaceMembers>) -> Vec<NicPort> {
+    fn inspect_nics(&self, vm: &Id, additional_nics: Vec<Id>, members: &SharedMembers) -> Vec<NicPort> {
         let mut nics = Vec::from_iter(std::iter::once(None).chain(additional_nics.into_iter().map(Some)));
         let recorded = self.ports.get_published_file();
         let recorded_ids = recorded.ports.range(PortId::from(vm.clone())..).map(|(id, _)| id);
@@ -96,7 +103,7 @@ impl AgentNode {
     pub fn list_nic_states(&self) -> Vec<(Id, PortState)> {
         let open_vms: Vec<Id> =
             self.read(|agent, now| agent.list_vm_statuses(now).filter(|vm| vm.is_open).map(|vm| vm.vm).collect());
-        let members = UserSpaceMembers::read_sockets();
+        let members = SharedMembers::new();
         let describe_vm = |vm: &Id| {
             let identity = self.datapath.get_gate(vm.as_str())?.identity;
             let nics =

@@ -16,7 +16,7 @@ use epochwall_datapath::{
     AdoptionError, Datapath, DropReason, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
     is_identity_declared,
 };
-use epochwall_host_network::{UserSpaceMembers, is_deleted, run_blocking};
+use epochwall_host_network::{is_deleted, run_blocking};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -24,7 +24,7 @@ use tokio::sync::Mutex;
 use super::isolation::IsolatedLink;
 use super::port_repair::Supervision;
 use super::port_sides::{PortSides, is_same_socket};
-use super::port_states::PortFaults;
+use super::port_states::{PortFaults, SharedMembers};
 use super::problem::{LocalError, Result};
 use super::{NodeState, adoption};
 use crate::AgentNode;
@@ -325,7 +325,7 @@ pub(super) fn find_drop_reason(node: &AgentNode, id: &PortId) -> Option<DropReas
 }
 
 /// It blocks.
-fn describe_port(node: &AgentNode, id: &PortId, file: &PortFile, members: &io::Result<UserSpaceMembers>) -> Port {
+fn describe_port(node: &AgentNode, id: &PortId, file: &PortFile, members: &SharedMembers) -> Port {
     let (status, failure) = (node.datapath.get_port_status(id), file.failures.get(id).map(String::as_str));
     let PortFaults { record, disconnections, size_limits: mut warnings } =
         PortFaults::inspect(node, id, &file.ports[id], status.as_ref(), failure, members);
@@ -365,7 +365,7 @@ fn describe_refusal(error: anyhow::Error) -> LocalError {
 async fn describe_ports(node: &Arc<AgentNode>, selected_id: Option<PortId>) -> Vec<Port> {
     let (node, file) = (node.clone(), node.ports.get_published_file());
     run_blocking(move || {
-        let members = UserSpaceMembers::read_sockets();
+        let members = SharedMembers::new();
         let ids = file.ports.keys().filter(|&id| selected_id.as_ref().is_none_or(|selected| selected == id));
         ids.map(|id| describe_port(&node, id, &file, &members)).collect()
     })
