@@ -19,7 +19,7 @@ pub use interface::{Interface, Link, is_deleted, list_links};
 pub use link_state::{LinkState, UserSpaceMembers};
 pub use membership::PeerDefect;
 pub use names::is_plugged_pair;
-pub use netlink::{ChangeSubscription, run_blocking};
+pub use netlink::{ChangeSubscription, InterfaceChanges, run_blocking};
 pub use plug::{PlugRefusal, plug_port, remove_taps_from_switch, unplug_port};
 pub use program::run_program_with_input;
 pub use rate_limits::RateLimits;

@@ -150,7 +150,7 @@ impl LinkState {
 ///
 /// Such a member has no master, and the switch's packet socket gets each frame before any filter does. The socket's BPF
 /// program tells it from that of a capture, a DHCP client or the agent, without access to the switch's database.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UserSpaceMembers {
     indexes: BTreeSet<u32>,
     /// The interfaces that have any packet socket. `None` if the kernel cannot list those.

@@ -1,5 +1,6 @@
 //! Requests and notifications of netlink(7). A request blocks while another process holds the kernel's RTNL lock.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use rustix::io::Errno;
@@ -76,10 +77,14 @@ pub(crate) fn send_request(
     let flags = flags | NLM_F_REQUEST | NLM_F_ACK;
     let request = [&length.to_ne_bytes()[..], &kind.to_ne_bytes(), &flags.to_ne_bytes(), &[0; 8], payload].concat();
     rustix::io::retry_on_intr(|| rustix::net::send(&socket, &request, SendFlags::empty()))?;
-    let (mut replies, mut buffer) = (Vec::new(), vec![0; BUFFER_LENGTH]);
+    let (mut replies, mut buffer) = (Vec::new(), Box::<[u8]>::new_uninit_slice(BUFFER_LENGTH));
     loop {
-        let (_, length) = rustix::io::retry_on_intr(|| rustix::net::recv(&socket, &mut buffer[..], RecvFlags::TRUNC))?;
-        let mut messages = buffer.get(..length).ok_or(Errno::MSGSIZE)?;
+        let mut messages: &[u8] = match rustix::net::recv(&socket, &mut buffer[..], RecvFlags::TRUNC) {
+            Ok(((messages, _), length)) if length == messages.len() => messages,
+            Ok(_) => return Err(Errno::MSGSIZE.into()),
+            Err(Errno::INTR) => continue,
+            Err(error) => return Err(error.into()),
+        };
         while let Some((length, kind)) = read_u32(messages, 0).zip(read_u16(messages, 4)) {
             let payload = messages.get(HEADER_LENGTH..length as usize).ok_or(Errno::BADMSG)?;
             if kind == NLMSG_ERROR || kind == NLMSG_DONE {
@@ -102,6 +107,14 @@ pub async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send
         // The runtime is shutting down, and drops the caller too.
         Err(Err(_)) => std::future::pending().await,
     }
+}
+
+/// The interfaces that notifications have named.
+#[derive(Default)]
+pub struct InterfaceChanges {
+    pub indexes: BTreeSet<u32>,
+    /// Those whose `tc` filters have changed.
+    pub filter_indexes: BTreeSet<u32>,
 }
 
 /// The kernel's notifications of one class of changes. `UnixDatagram` only provides the socket's readiness.
@@ -129,30 +142,32 @@ impl ChangeSubscription {
         UnixDatagram::from_std(socket.into()).map(Self)
     }
 
-    /// Waits for a notification, and takes all queued ones. Returns the indexes of the interfaces whose `tc` filters have
-    /// changed, or `None` if notifications were lost.
-    pub async fn wait_for_changes(&self) -> Option<Vec<u32>> {
+    /// Waits for a notification, and takes all queued ones. Returns `None` if notifications were lost.
+    pub async fn wait_for_changes(&self) -> Option<InterfaceChanges> {
         const MAX_MESSAGE_COUNT: usize = 1024;
         let read_messages = || {
             // The rest of a longer message is discarded.
-            let (mut indexes, mut buffer) = (Vec::new(), [0; HEADER_LENGTH + 8]);
+            let (mut changes, mut buffer) = (InterfaceChanges::default(), [0; HEADER_LENGTH + 8]);
             for message_count in 0..MAX_MESSAGE_COUNT {
                 match rustix::io::read(&self.0, &mut buffer) {
-                    Ok(length) => indexes.extend(parse_filter_interface(&buffer[..length])),
+                    Ok(length) => changes.add_message(&buffer[..length]),
                     Err(Errno::AGAIN) if message_count > 0 => break,
                     Err(error) => return Err(error.into()),
                 }
             }
-            Ok(indexes)
+            Ok(changes)
         };
         self.0.async_io(Interest::READABLE | Interest::ERROR, read_messages).await.ok()
     }
 }
 
-/// Reads `struct nlmsghdr` and `struct tcmsg`. The messages of one notification concern one interface.
-fn parse_filter_interface(message: &[u8]) -> Option<u32> {
-    read_u32(message, HEADER_LENGTH + 4)
-        .filter(|_| read_u16(message, 4).is_some_and(|kind| (RTM_NEWQDISC..=RTM_DELTFILTER).contains(&kind)))
+impl InterfaceChanges {
+    /// `struct ifinfomsg` and `struct tcmsg` have the index at one offset. The messages of a notification concern one interface.
+    fn add_message(&mut self, message: &[u8]) {
+        let Some((kind, index)) = read_u16(message, 4).zip(read_u32(message, HEADER_LENGTH + 4)) else { return };
+        self.indexes.insert(index);
+        self.filter_indexes.extend((RTM_NEWQDISC..=RTM_DELTFILTER).contains(&kind).then_some(index));
+    }
 }
 
 #[cfg(test)]

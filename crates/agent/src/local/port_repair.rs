@@ -1,20 +1,22 @@
 //! Keeps each attached port [correct](super::port_defects) while other programs change the host: it repairs each defect, or
 //! sets the exposed interface down until the defect is gone. It also follows the guests' outbound rate limits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use epochwall_datapath::PortId;
-use epochwall_host_network::{ChangeSubscription, LinkState, RateLimits, UserSpaceMembers, run_blocking};
+use epochwall_datapath::{IsolationProgram, PortId};
+use epochwall_host_network::{
+    ChangeSubscription, InterfaceChanges, LinkState, RateLimits, UserSpaceMembers, run_blocking,
+};
 use tokio::time::Instant;
 
 use super::port_defects::{Defect, GUEST_SIDE, PortInspection, format_closed_name};
 use super::ports::{PortFile, PortRecord, detach_devices};
 use crate::AgentNode;
 
-/// The kernel sends no notification for a tcx program or a packet socket.
+/// For [`PolledState`], and for the ports that still have a defect.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// A pause after each scan keeps the kernel's RTNL lock free for at least three quarters of the time.
 const PAUSE_FACTOR: u32 = 3;
@@ -26,6 +28,32 @@ pub(super) struct Supervision {
     errors: BTreeMap<PortId, String>,
     /// Why the uplink lacks a limit of the guest's side.
     pub limit_faults: BTreeMap<PortId, String>,
+}
+
+/// What the kernel changes without a notification: the packet sockets, and the tcx programs of the ports' interfaces.
+#[derive(PartialEq)]
+struct PolledState(Option<UserSpaceMembers>, Vec<Vec<u32>>);
+
+impl PolledState {
+    /// It blocks.
+    fn read_state(file: &PortFile) -> Self {
+        let list_programs = |record: &PortRecord| {
+            let [guest, uplink] = record.interface_indexes;
+            [(guest, true), (guest, false), (uplink, true)].map(|(index, is_ingress)| {
+                index.map(|index| IsolationProgram::list_programs(index, is_ingress)).unwrap_or_default()
+            })
+        };
+        Self(UserSpaceMembers::read_sockets().ok(), file.ports.values().flat_map(list_programs).collect())
+    }
+}
+
+impl PortFile {
+    /// `None` selects every port.
+    fn select_ports(&self, interface_indexes: Option<&BTreeSet<u32>>) -> BTreeSet<PortId> {
+        let is_selected = |index: &u32| interface_indexes.is_none_or(|indexes| indexes.contains(index));
+        let ports = self.ports.iter().filter(|(_, record)| record.interface_indexes.iter().flatten().any(is_selected));
+        ports.map(|(id, _)| id.clone()).collect()
+    }
 }
 
 impl AgentNode {
@@ -42,59 +70,79 @@ impl AgentNode {
     }
 
     async fn supervise_ports(self: Arc<Self>, subscription: ChangeSubscription) {
-        // `None` stands for every interface.
-        let (mut changed_indexes, mut deadline) = (None::<Vec<u32>>, Instant::now());
+        // `None` stands for a change of every interface.
+        let (mut changes, mut deadline) = (None::<InterfaceChanges>, Instant::now());
+        let (mut polled_state, mut defective_ids) = (None, BTreeSet::new());
         loop {
-            let is_periodic = Instant::now() >= deadline;
+            let (file, is_periodic) = (self.ports.get_published_file(), Instant::now() >= deadline);
+            let port_indexes =
+                BTreeSet::from_iter(file.ports.values().flat_map(|record| record.interface_indexes).flatten());
+            // Any other interface may be the peer or the bridge of a port.
+            let mut indexes =
+                changes.as_ref().map(|changes| &changes.indexes).filter(|indexes| indexes.is_subset(&port_indexes));
             if is_periodic {
                 deadline = Instant::now() + SCAN_INTERVAL;
+                let file = file.clone();
+                let previous_state = polled_state.replace(run_blocking(move || PolledState::read_state(&file)).await);
+                indexes = indexes.filter(|_| previous_state == polled_state);
             }
-            let scan_duration = self.repair_ports(is_periodic).await;
-            if changed_indexes.as_ref().is_none_or(|indexes| !indexes.is_empty()) {
+            defective_ids.extend(file.select_ports(indexes));
+            let scan_duration;
+            (defective_ids, scan_duration) = self.repair_ports(defective_ids, is_periodic).await;
+            let filter_indexes = changes.as_ref().map(|changes| &changes.filter_indexes);
+            if filter_indexes.is_none_or(|indexes| !indexes.is_empty()) {
                 // The lock waits for a port that is being attached.
-                let ports = self.ports.file.lock().await.ports.clone();
-                let is_changed = |index: &u32| changed_indexes.as_ref().is_none_or(|indexes| indexes.contains(index));
-                for (id, _) in
-                    ports.iter().filter(|(_, record)| record.interface_indexes.iter().flatten().any(is_changed))
-                {
-                    self.update_rate_limits(&*self.ports.file.lock().await, id).await;
+                let ids = self.ports.file.lock().await.select_ports(filter_indexes);
+                for id in ids {
+                    self.update_rate_limits(&*self.ports.file.lock().await, &id).await;
                 }
             }
             tokio::time::sleep((scan_duration * PAUSE_FACTOR).min(SCAN_INTERVAL)).await;
-            let changes = tokio::time::timeout_at(deadline, subscription.wait_for_changes()).await;
-            changed_indexes = changes.unwrap_or(Some(Vec::new()));
+            let result = tokio::time::timeout_at(deadline, subscription.wait_for_changes()).await;
+            changes = result.unwrap_or_else(|_| Some(InterfaceChanges::default()));
         }
     }
 
-    /// Returns the duration of the scan, which does not wait for a port command.
-    pub(super) async fn repair_ports(self: &Arc<Self>, retries_closed: bool) -> Duration {
+    pub(super) async fn repair_every_port(self: &Arc<Self>) {
+        self.repair_ports(self.ports.get_published_file().select_ports(None), true).await;
+    }
+
+    /// Returns those of `ids` that had a defect, and the duration of the scan, which does not wait for a port command.
+    async fn repair_ports(
+        self: &Arc<Self>,
+        mut ids: BTreeSet<PortId>,
+        retries_closed: bool,
+    ) -> (BTreeSet<PortId>, Duration) {
+        if ids.is_empty() {
+            return (ids, Duration::ZERO);
+        }
         let node = self.clone();
-        let list_defective_ports = move || {
-            let (start, file) = (Instant::now(), node.ports.get_published_file());
-            let members = UserSpaceMembers::read_sockets();
-            let is_defective = |(id, record): &(&PortId, &PortRecord)| {
-                let has_defect = |status| {
-                    let inspection = members
-                        .as_ref()
-                        .ok()
-                        .and_then(|members| node.inspect_port(id, record, Some(&status), members).ok());
-                    inspection.is_none_or(|inspection| !inspection.defects.is_empty())
+        let select_defective_ports = move || {
+            let (start, file, members) =
+                (Instant::now(), node.ports.get_published_file(), UserSpaceMembers::read_sockets());
+            ids.retain(|id| {
+                let Some((record, status)) = file.ports.get(id).zip(node.datapath.get_port_status(id)) else {
+                    return false;
                 };
-                record.has_interface() && node.datapath.get_port_status(id).is_some_and(has_defect)
-            };
-            (Vec::from_iter(file.ports.iter().filter(is_defective).map(|(id, _)| id.clone())), start.elapsed())
+                let inspection = members
+                    .as_ref()
+                    .ok()
+                    .and_then(|members| node.inspect_port(id, record, Some(&status), members).ok());
+                inspection.is_none_or(|inspection| !inspection.defects.is_empty())
+            });
+            (ids, start.elapsed())
         };
-        let (ids, scan_duration) = run_blocking(list_defective_ports).await;
+        let (ids, scan_duration) = run_blocking(select_defective_ports).await;
         self.ports.supervision.lock().errors.retain(|id, _| ids.contains(id));
-        for id in ids {
-            let result = self.repair_port(&mut *self.ports.file.lock().await, &id, retries_closed).await;
+        for id in &ids {
+            let result = self.repair_port(&mut *self.ports.file.lock().await, id, retries_closed).await;
             if let Err(error) = result.map_err(|error| format!("{error:#}"))
                 && self.ports.supervision.lock().errors.insert(id.clone(), error.clone()).as_ref() != Some(&error)
             {
                 tracing::warn!(port = %id, "cannot repair the port: {error}");
             }
         }
-        scan_duration
+        (ids, scan_duration)
     }
 
     /// Returns `None` unless the port is attached.

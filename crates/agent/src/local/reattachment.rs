@@ -22,7 +22,7 @@ impl AgentNode {
         self.attach_missing_ports().await;
         if self.ports.get_published_file().ports.values().any(PortRecord::has_interface) {
             // The filters outlive an agent, so they are checked only once every port forwards.
-            self.repair_ports(true).await;
+            self.repair_every_port().await;
             if let Err(error) = self.start_port_supervision() {
                 tracing::warn!("no port is repaired until the next attachment: {error:#}");
             }
