@@ -28,13 +28,14 @@ async fn no_copy_that_lacks_a_record_is_complete() {
         disk.replace_files(&files);
         assert!(is_complete(&disk));
         let paths = Vec::from_iter(files.keys().filter(|path| path.to_string_lossy().contains("log-1")));
+        // Segment 0 has only the vote, which the next one repeats, unless that one was prepared late.
+        let required_mask = if files[paths[0]].len() > 100_000 { 0b0111 } else { 0b0110 };
         // Each subset of the segments, apart from the full set and the one without the unused segment.
         for mask in 0..(1 << paths.len()) - 1 {
             disk.replace_files(&files);
             let missing_paths = paths.iter().enumerate().filter(|(index, _)| mask & 1 << index == 0);
             missing_paths.for_each(|(_, path)| fs::remove_file(path).unwrap());
-            // Segment 0 has only the vote, which the next one repeats.
-            assert_eq!(is_complete(&disk), mask & 0b0110 == 0b0110, "{has_record_count} {mask:04b}");
+            assert_eq!(is_complete(&disk), mask & required_mask == required_mask, "{has_record_count} {mask:04b}");
         }
         // The last record has 296 bytes.
         for length in [0, last_offset + 1 - 296] {
