@@ -268,7 +268,7 @@ impl<I: RuleIndex> Agent<I> {
         if vm.grants.predecessors.is_earlier_epoch(handoff.epoch) {
             vm.grants.predecessors.record_delivery(sender, handoff, now);
             self.deferred_actions.push(AgentAction::ConfirmHandoff(link));
-            self.update_table_label(&handoff.vm);
+            self.update_table_label(&handoff.vm, now);
             self.reconcile(now);
             return TransferAdmission::Accepted;
         }
@@ -281,7 +281,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         vm.grants.handoff_link = Some(link);
         vm.grants.predecessors.record_delivery(sender, handoff, now);
-        self.update_table_label(&handoff.vm);
+        self.update_table_label(&handoff.vm, now);
         self.reconcile(now);
         TransferAdmission::Accepted
     }
@@ -293,7 +293,7 @@ impl<I: RuleIndex> Agent<I> {
             && let Some(vm) = self.vms.get_mut(id).filter(|vm| vm.grants.predecessors.epoch == epoch)
         {
             vm.grants.predecessors.hosts.remove(sender);
-            self.update_table_label(id);
+            self.update_table_label(id, now);
             self.reconcile(now);
         }
     }
@@ -368,7 +368,7 @@ impl<I: RuleIndex> Agent<I> {
             }
             (None, _) => {}
         }
-        self.update_table_label(id);
+        self.update_table_label(id, now);
     }
 
     /// Gives up the permitted epoch, and passes the right to forward to the staged or pending grant in the view.
@@ -397,7 +397,7 @@ impl<I: RuleIndex> Agent<I> {
                 let handoff = Handoff { history, vm: id.clone(), epoch: *epoch, version, caveats: Default::default() };
                 let (peer, era) = (peer.clone(), session.era);
                 // The label must show the release before the handoff leaves, or a restarted agent would deny it.
-                self.update_table_label(id);
+                self.update_table_label(id, now);
                 self.start_delivery(peer, handoff, era, now);
             }
         }

@@ -46,6 +46,8 @@ pub struct TableLabel {
     is_permitted: Extension<bool, { tags::TABLE_IS_PERMITTED }>,
     /// The target of a migration that may be undecided, and that this host has not released the VM to.
     target: Extension<Peer, { tags::TABLE_TARGET }>,
+    /// The source of the migration that has brought the VM, and the time until which a revert to it counts as likely.
+    former_source: Extension<(Peer, Time), { tags::TABLE_FORMER_SOURCE }>,
     /// The table was its guest's at a restore, and has only been staged since. The guest may still run here.
     has_restored_guest: Extension<(), { tags::TABLE_HAS_RESTORED_GUEST }>,
 }
@@ -56,8 +58,13 @@ impl TableLabel {
         Self { history, epoch, ..Self::default() }
     }
 
-    fn is_permitted(&self) -> bool {
+    pub fn is_permitted(&self) -> bool {
         *self.is_permitted == Some(true)
+    }
+
+    /// Lists the hosts whose entries the table lacks.
+    pub fn list_awaited_hosts(&self) -> impl Iterator<Item = &Id> {
+        self.predecessors.hosts.keys()
     }
 
     /// Whether the table awaits no entries, and provably has not been released to an undecided migration.
@@ -90,7 +97,11 @@ impl TableLabel {
 
     /// Whether this host may still deliver the table to one that forwards without it.
     pub fn may_deliver_table(&self) -> bool {
-        self.delivery.is_some() || self.relay.is_some() || self.source.is_some() || self.target.is_some()
+        self.delivery.is_some()
+            || self.relay.is_some()
+            || self.source.is_some()
+            || self.target.is_some()
+            || self.former_source.is_some()
     }
 
     /// Whether an abort can still return the VM to the table that its source has kept.
@@ -178,7 +189,11 @@ impl ConnectionTableRecord {
     /// Whether a reconciliation has confirmed this table's guest. The backup may lack that VM, or have another with its id.
     fn is_claimed(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
         let label = &self.state.label;
-        resolve_arrival(view, own, Some(self.epoch)).0 == Some(Arrival::Reconciliation)
+        let is_confirmed = match resolve_arrival(view, own, Some(self.epoch)).0 {
+            Some(Arrival::Restore) => view.origin.as_ref().is_some_and(|origin| origin.is_reconciled),
+            arrival => arrival == Some(Arrival::Reconciliation),
+        };
+        is_confirmed
             && self.is_from_other_history(history)
             && label.is_permitted()
             && label.tenant.as_ref() == Some(&view.tenant)
@@ -295,7 +310,9 @@ impl<I: RuleIndex> Agent<I> {
                     let is_first_view = record.state.orphan_deadline.is_none();
                     record.state.orphan_deadline.get_or_insert(deadline);
                     let label = &mut record.state.label;
-                    let peer = label.source.take().or_else(|| label.target.0.clone().filter(|_| is_first_view));
+                    let former_source = label.former_source.0.clone().filter(|(_, deadline)| now < *deadline);
+                    let next_host = label.target.0.clone().or(former_source.map(|(peer, _)| peer));
+                    let peer = label.source.take().or(next_host.filter(|_| is_first_view));
                     if let Some(peer) = peer.filter(|_| label.history == history && label.delivery.is_none()) {
                         returns.push((
                             peer,
@@ -331,7 +348,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// Call this when a VM's view or predecessors have changed.
-    pub(super) fn update_table_label(&mut self, id: &Id) {
+    pub(super) fn update_table_label(&mut self, id: &Id, now: Time) {
         let (Some(session), Some(vm), Some(record)) = (&self.session, self.vms.get(id), self.table_records.get(id))
         else {
             return;
@@ -345,7 +362,16 @@ impl<I: RuleIndex> Agent<I> {
             true => vm.view.grants.first().and_then(|grant| grant.peer.clone()),
             false => None,
         };
+        // The view shows the source of a migration only until its grant is removed.
+        let is_arriving = *vm.view.arrival == Some(Arrival::Migration)
+            && (source.is_some()
+                || vm.view.find_own_grant(record.epoch).is_some_and(|own| own.state == GrantState::Pending));
+        let arriving_from = vm.view.grants.first().and_then(|grant| grant.peer.as_ref()).filter(|_| is_arriving);
+        let former_source = (record.state.label.former_source.0.clone().filter(|_| is_same_epoch))
+            .or_else(|| arriving_from.map(|peer| (peer.clone(), now + TABLE_DELIVERY_TIMEOUT)))
+            .filter(|_| vm.grants.released_epoch < record.epoch && vm.grants.transfer.is_none());
         let label = TableLabel {
+            former_source: Extension(former_source),
             source: source
                 .or_else(|| record.state.label.source.clone().filter(|_| is_same_epoch))
                 .filter(|_| is_undecided),
@@ -420,7 +446,7 @@ impl<I: RuleIndex> Agent<I> {
     pub(super) fn finish_delivery(&mut self, id: &Id, epoch: Epoch, now: Time) {
         self.edit_table_label(id, |label| {
             if label.delivery.take_if(|delivery| delivery.handoff.epoch == epoch).is_some() {
-                *label.target = None;
+                (*label.target, *label.former_source) = (None, None);
             }
         });
         self.drop_unused_tables(now);

@@ -7,6 +7,7 @@ mod checked_file;
 mod descriptor_store;
 mod final_view_file;
 mod flow_logging;
+mod gap_log;
 mod indexing;
 mod lease_socket;
 mod live_queries;

@@ -19,10 +19,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use az::WrappingAs;
 use epochwall_agent_core::{LossCause, TableLabel};
+use epochwall_clock::read_lease_clock;
 use epochwall_datapath::{ConnectionTable, CopyHolder, Datapath, LateGap, TABLE_FILE_VERSION};
 use epochwall_policy::Id;
 use epochwall_protocol::{Epoch, Revision, Time};
 
+use crate::gap_log::GapLog;
 use crate::{AgentCore, AgentNode};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -53,6 +55,7 @@ pub(crate) struct TableFiles {
     labels: BTreeMap<Id, TableLabel>,
     /// The runtime directory has refused the file of a labeled table.
     has_missing_file: bool,
+    gap_log: GapLog,
 }
 
 /// A table that an earlier process left.
@@ -88,6 +91,7 @@ impl TableFiles {
             saved_directory,
             labels: BTreeMap::new(),
             has_missing_file: false,
+            gap_log: GapLog::default(),
         }
     }
 
@@ -264,13 +268,15 @@ impl AgentCore {
         self.tables.remove(vm).into_iter().for_each(|table| table.set_file_path(None));
         self.table_files.get_labeled_path(vm).into_iter().for_each(remove_label);
         self.table_files.labels.remove(vm);
+        self.table_files.gap_log.remove_table(vm);
     }
 
-    pub(crate) fn record_loss(&self, vm: &Id, time: Time, cause: LossCause) {
+    pub(crate) fn record_loss(&mut self, vm: &Id, time: Time, cause: LossCause) {
         match cause {
             LossCause::UnknownGuest(history) => self.tables[vm].record_unlikely_loss(time, history),
             _ => self.tables[vm].record_loss_at(time),
         }
+        self.table_files.gap_log.log_loss(vm, &self.tables[vm], cause);
     }
 
     /// Tells the table of `vm` its epoch, and whether another host has yet to deliver entries. It uses the newest label, so
@@ -292,6 +298,7 @@ impl AgentCore {
         }
         self.apply_table_label(&vm);
         let (Some(table), files) = (self.tables.get(&vm), &mut self.table_files) else { return };
+        files.gap_log.follow_label(&vm, &label, read_lease_clock());
         let old_path = files.get_labeled_path(&vm);
         files.labels.insert(vm.clone(), label);
         let Some(path) = files.get_labeled_path(&vm) else { return };
@@ -363,9 +370,14 @@ impl AgentNode {
     pub(crate) async fn clean_table_files(self: Arc<Self>) {
         loop {
             epochwall_transport::sleep_on_descriptor(CLEANUP_INTERVAL).await;
-            let core = self.core.lock();
+            let core = &mut *self.core.lock();
             core.remove_unused_table_files();
-            core.tables.values().for_each(|table| table.expire_late_gap());
+            let TableFiles { labels, gap_log, .. } = &mut core.table_files;
+            for (vm, table) in &core.tables {
+                table.expire_late_gap();
+                labels.get(vm).into_iter().for_each(|label| gap_log.follow_label(vm, label, read_lease_clock()));
+                gap_log.follow_table(vm, table);
+            }
         }
     }
 }

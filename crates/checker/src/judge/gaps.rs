@@ -21,7 +21,7 @@ pub fn may_have_gap(vm: &VmModel, epoch: u64, time: Time, outages: &Outages) -> 
         match tables.filter(|tables| tables.revision <= grant.revision) {
             _ if until < since => false,
             _ if outages.has_table_loss(&grant.host, from, until) || vm.follows_unplacement(grant) => true,
-            Some(tables) if tables.lacks_table(vm, grant) => true,
+            Some(tables) if tables.lacks_table(vm, grant) || tables.may_hide_guest(grant, since) => true,
             Some(tables) if tables.revision == grant.revision => {
                 tables.get_intact_epoch().is_some_and(|epoch| may_have_gap(vm, epoch, time, outages))
             }

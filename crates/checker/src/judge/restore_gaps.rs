@@ -23,6 +23,8 @@ pub struct RestoredTables {
     connected_from: Time,
     /// The host that had the restored VM's table and the right to forward, and its epoch.
     intact_grant: Option<(Id, u64)>,
+    /// The host that had the right to forward under the VM's id, also for another VM than the restored one.
+    running_host: Option<Id>,
     /// The other hosts that can still have a table under the VM's id.
     stale_hosts: Vec<Id>,
 }
@@ -76,6 +78,7 @@ impl RestoredTables {
                 .chain(earlier_hosts)
                 .collect(),
             intact_grant,
+            running_host: owner.filter(|grant| grant.fenced_from > restore.sent).map(|grant| grant.host.clone()),
         }
     }
 
@@ -114,9 +117,21 @@ impl RestoredTables {
     pub fn lacks_table(&self, vm: &VmModel, grant: &Grant) -> bool {
         match grant.staging {
             _ if grant.revision == self.revision => grant.staging.is_some() || !self.is_intact_host(&grant.host),
-            Some(_) => false,
+            // The host's running guest is another VM with the same id, whose table the staging replaces.
+            Some(_) => {
+                self.replaces_unclaimed_table(vm, grant)
+                    || self.running_host.as_ref() == Some(&grant.host)
+                        && !self.is_intact_host(&grant.host)
+                        && !self.is_claimed(vm, &grant.host, grant.revision)
+            }
             None => self.stale_hosts.contains(&grant.host) || self.replaces_unclaimed_table(vm, grant),
         }
+    }
+
+    /// Whether `grant` is a placement whose guest may have had flows at the restore that are unexpired at `time`. Its gap counts only
+    /// the rules since the restore, so it drops nothing by itself.
+    pub fn may_hide_guest(&self, grant: &Grant, time: Time) -> bool {
+        grant.staging.is_none() && grant.revision != self.revision && time <= self.connected_from
     }
 
     /// Whether `grant` is of a later VM with the same id, on the host whose intact table the restored store never named. That

@@ -50,6 +50,15 @@ pub(crate) enum Gap {
     Lost,
 }
 
+impl super::ConnectionTable {
+    /// Returns for how much longer the table's loss lasts, and its record of evictions, unless they have ended.
+    pub fn get_remaining_gap_times(&self) -> [Option<Duration>; 2] {
+        let expiries = self.access_state(|state| state.connections.entries.get_header().gap_expiries);
+        let (GapExpiries { loss, eviction }, now) = (expiries.unwrap_or_default(), crate::clock::read_table_time());
+        [loss[0].max(loss[1]), eviction].map(|expiry| (now < expiry).then(|| Duration::from_millis(expiry - now)))
+    }
+}
+
 fn get_loss_index(protocol: u8) -> usize {
     usize::from(protocol == protocol::UDP)
 }

@@ -109,6 +109,11 @@ impl Oracle {
         if outcome.revision == revision {
             self.guests.record_command(&self.ledger, &request.command, revision);
         }
+        if matches!(request.command, Command::FinishReconciliation) {
+            // The operator has taken each guest for the restored VM with its id.
+            let history = Epoch(self.ledger.history);
+            self.epoch_creations.retain(|(_, epoch), _| *epoch >= history);
+        }
         let result = self.ledger.record(revision, request, outcome, now);
         self.record_result(result.map_err(|error| format!("P3: {error}")));
         self.check_gates(now);

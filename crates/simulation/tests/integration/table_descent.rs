@@ -228,6 +228,66 @@ fn revert_between_healthy_hosts_leaves_no_gap() {
 }
 
 #[test]
+fn target_without_a_session_at_a_revert_delivers_its_saved_table() {
+    for is_released in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target) = (scenario.source, scenario.target);
+            let epoch = scenario.stage(target);
+            if is_released {
+                scenario.release(source, epoch);
+            }
+            scenario.finish(epoch, Cutover);
+            scenario.wait(LEASE);
+            stop_host(scenario, target);
+            revert_migration(scenario, epoch);
+            assert_complete_table(scenario);
+        });
+    }
+}
+
+#[test]
+fn reconciliation_confirms_the_table_of_a_vm_that_was_created_again_on_its_host() {
+    for is_reconciled in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, backup) = (scenario.source, scenario.take_backup());
+            scenario.accept(Command::DeleteVm { id: parse_id("vm") });
+            scenario.wait_for_convergence();
+            scenario.accept(put_vm("vm", &["shared", "web"]));
+            scenario.place("vm", source);
+            scenario.wait_for_convergence();
+            let lost_epoch = get_epoch(scenario);
+            scenario.restore_with_held_sessions(backup);
+            scenario.run_until(TIMEOUT * 2, Cluster::is_log_verified).unwrap();
+            if is_reconciled {
+                scenario.accept(Command::FinishReconciliation);
+            }
+            scenario.accept(Command::ReleaseSessions);
+            settle_cluster(scenario);
+            let has_table = has_connections(scenario, source, lost_epoch);
+            assert_eq!((has_table, has_gap(scenario, source)), (is_reconciled, !is_reconciled));
+        });
+    }
+}
+
+#[test]
+fn target_that_loses_its_table_after_a_handoff_has_a_gap_although_the_handoff_is_repeated() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Blocked(target, source));
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(LEASE, target);
+        scenario.inject(Fault::Stopped(target, Exit::Crash));
+        scenario.clear_runtime_directory(target);
+        scenario.repair_all();
+        scenario.wait(LEASE);
+        scenario.repeat_handoffs();
+        scenario.wait_for_gate(LEASE, target);
+        assert!(has_gap(scenario, target));
+    });
+}
+
+#[test]
 fn migration_that_is_repeated_after_a_restore_keeps_the_running_guests_table() {
     for is_aborted in [false, true] {
         run_scenario(Config::default(), |scenario| {
