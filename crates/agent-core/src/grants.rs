@@ -281,6 +281,8 @@ impl<I: RuleIndex> Agent<I> {
         }
         vm.grants.handoff_link = Some(link);
         vm.grants.predecessors.record_delivery(sender, handoff, now);
+        // The VM has returned, so an abort sends this table's earlier entries with the later ones.
+        self.cancel_delivery(&handoff.vm);
         self.update_table_label(&handoff.vm, now);
         self.reconcile(now);
         TransferAdmission::Accepted

@@ -452,7 +452,7 @@ impl<I: RuleIndex> Agent<I> {
         self.drop_unused_tables(now);
     }
 
-    fn cancel_delivery(&mut self, id: &Id) {
+    pub(super) fn cancel_delivery(&mut self, id: &Id) {
         if self.table_records[id].state.label.delivery.is_some() {
             self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
         }

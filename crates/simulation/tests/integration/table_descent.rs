@@ -279,11 +279,29 @@ fn target_that_loses_its_table_after_a_handoff_has_a_gap_although_the_handoff_is
         scenario.wait_for_gate(LEASE, target);
         scenario.inject(Fault::Stopped(target, Exit::Crash));
         scenario.clear_runtime_directory(target);
-        scenario.repair_all();
-        scenario.wait(LEASE);
+        scenario.repair(Fault::Stopped(target, Exit::Crash));
+        scenario.wait(LEASE * 2);
         scenario.repeat_handoffs();
         scenario.wait_for_gate(LEASE, target);
         assert!(has_gap(scenario, target));
+    });
+}
+
+#[test]
+fn handoff_ends_the_delivery_of_the_receivers_earlier_table() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        stop_host(scenario, target);
+        scenario.finish(epoch, Cutover);
+        scenario.wait(LEASE * 3);
+        scenario.repair_all();
+        scenario.wait_for_gate(LEASE, target);
+        let epoch = scenario.stage(source);
+        scenario.release(target, epoch);
+        scenario.wait_for_gate(LEASE, source);
+        // The oracle reports a handoff that passes an open gate.
+        scenario.repeat_handoffs();
     });
 }
 
