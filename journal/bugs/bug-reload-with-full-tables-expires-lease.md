@@ -10,6 +10,6 @@
 
 **Rejected.** Sending the tables in the preload rounds would also let such a host reload. It needs the successor's datapath before the snapshot, and a new format. Not built.
 
-**Tests.** `no_table_is_exported_after_the_deadline_has_been_noticed`; the case `reload_with_full_tables_expires_lease`.
+**Tests.** `no_chunk_is_exported_after_the_deadline_has_been_noticed`; the case `reload_with_full_tables_expires_lease`.
 
 **Cost.** A reload fails if the export needs over a quarter of the remaining lease.

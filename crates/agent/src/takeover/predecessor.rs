@@ -192,7 +192,7 @@ impl AgentNode {
             encoded_true: Default::default(),
             additions: std::mem::take(&mut agent.additions),
             agent,
-            tables: export_tables(&core.tables, ConnectionTable::export_all, channel.get_deadline())?,
+            tables: export_tables(&core.tables, ConnectionTable::iter_all_chunks, channel.get_deadline())?,
             listen_address: self.resources.listen_address,
             handoff_address: self.resources.handoff_address.clone(),
             addresses: Extension::new(NameCache::get_shared().save_addresses()),
@@ -237,22 +237,21 @@ impl AgentNode {
 }
 
 /// Fails once half of the time until `deadline` has passed, because encoding, sending and importing the chunks takes longer.
-fn export_tables(
-    tables: &BTreeMap<Id, Arc<ConnectionTable>>,
-    export: impl Fn(&ConnectionTable) -> Vec<Bytes>,
+fn export_tables<'a, I: Iterator<Item = Bytes>>(
+    tables: &'a BTreeMap<Id, Arc<ConnectionTable>>,
+    export: impl Fn(&'a ConnectionTable) -> I,
     deadline: Instant,
 ) -> io::Result<TableChunks> {
     let started_at = Instant::now();
     let timeout = deadline.saturating_duration_since(started_at) / 2;
-    let export_table = |(vm, table): (&Id, &Arc<ConnectionTable>)| {
-        let chunks = export(table);
+    let check_timeout = |chunk| {
         let reason = || format!("the export of the connection tables exceeded {timeout:?}, its share of the lease");
-        match started_at.elapsed() < timeout {
-            true => Ok((vm.clone(), chunks)),
-            false => Err(io::Error::new(io::ErrorKind::TimedOut, reason())),
-        }
+        (started_at.elapsed() < timeout)
+            .then_some(chunk)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, reason()))
     };
-    tables.iter().map(export_table).collect()
+    let export_table = |table| export(table).map(check_timeout).collect::<io::Result<_>>();
+    tables.iter().map(|(vm, table)| Ok((vm.clone(), export_table(table)?))).collect()
 }
 
 #[derive(Default)]
@@ -272,7 +271,7 @@ impl SavedPorts {
 
     fn send_remainder(self, core: &AgentCore, probe_socket: Option<&OwnedFd>, channel: &mut Channel) -> io::Result<()> {
         channel.send_message(&Remainder {
-            table_changes: export_tables(&core.tables, ConnectionTable::export_changes, channel.get_deadline())?,
+            table_changes: export_tables(&core.tables, ConnectionTable::iter_changed_chunks, channel.get_deadline())?,
             has_probe_socket: probe_socket.is_some(),
             ports: self.ports,
         })?;
@@ -285,16 +284,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_table_is_exported_after_the_deadline_has_been_noticed() {
+    fn no_chunk_is_exported_after_the_deadline_has_been_noticed() {
         let datapath = epochwall_datapath::Datapath::start(&Default::default()).unwrap();
         let tables =
             BTreeMap::from(["a", "b", "c"].map(|vm| (vm.parse().unwrap(), datapath.create_connection_table())));
-        for (timeout, expected_count) in [(Duration::ZERO, 1), (Duration::from_secs(3_600), 3)] {
+        for (timeout, expected_count) in [(Duration::ZERO, 1), (Duration::from_secs(3_600), 6)] {
             let export_count = std::cell::Cell::new(0);
-            let export = |table: &ConnectionTable| {
-                export_count.set(export_count.get() + 1);
-                table.export_all()
-            };
+            let export =
+                |_| [Bytes::new(), Bytes::new()].into_iter().inspect(|_| export_count.update(|count| count + 1));
             let result = export_tables(&tables, export, Instant::now() + timeout);
             assert_eq!((result.is_ok(), export_count.get()), (!timeout.is_zero(), expected_count));
         }

@@ -151,19 +151,27 @@ impl ConnectionTable {
 
     /// Returns every connection, in chunks of at most 64 KiB.
     pub fn export_all(&self) -> Vec<Bytes> {
-        self.access_state(|state| state.connections.mark_all_changed());
-        self.export_changes()
+        self.iter_all_chunks().collect()
     }
 
     /// Returns the connections that changed since the last export, or all of them if there was none.
     pub fn export_changes(&self) -> Vec<Bytes> {
+        self.iter_changed_chunks().collect()
+    }
+
+    /// Like [`Self::export_all`], and exports each chunk only when it is requested.
+    pub fn iter_all_chunks(&self) -> impl Iterator<Item = Bytes> {
+        self.access_state(|state| state.connections.mark_all_changed());
+        self.iter_changed_chunks()
+    }
+
+    /// The same for [`Self::export_changes`].
+    pub fn iter_changed_chunks(&self) -> impl Iterator<Item = Bytes> {
         let now = read_table_time();
         self.collect_cached_activity(now);
-        let Some(mut round) = self.access_state(|state| state.connections.start_export(now)) else {
-            return Vec::new();
-        };
-        let export_chunk = || self.access_state(|state| state.connections.export_chunk(&mut round, now)).flatten();
-        std::iter::from_fn(export_chunk).map(Bytes::from).collect()
+        let mut round = self.access_state(|state| state.connections.start_export(now));
+        let export_chunk = move || self.access_state(|state| state.connections.export_chunk(round.as_mut()?, now))?;
+        std::iter::from_fn(export_chunk).map(Bytes::from)
     }
 
     /// Returns the state that a successor on this host needs besides the connections, or `None` for an unused table.
