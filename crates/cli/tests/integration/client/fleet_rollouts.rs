@@ -40,7 +40,7 @@ fn scope_limits_a_fleet_policy_to_the_vms_that_the_dry_run_counts() {
     // A client that knows no scopes must not widen one.
     operator.send("PUT /v1/fleet-policies", json!({"policies": ["canary", "a.web"]})).expect(200);
     assert_eq!(operator.get("/v1/fleet-policies")["scopes"], json!({"canary": {"tenants": ["b", "c"]}}));
-    operator.send("PATCH /v1/vms/d-vm", json!({"tenant": "b"})).expect(200);
+    operator.send("PATCH /v1/vms/d-vm", json!({"tenant": "b", "policies": ["d.web"]})).expect(200);
     assert_eq!(list_blocked_tenants(&cluster), ["b", "c", "d"]);
 
     let mut previous_tenants = Vec::new();
