@@ -11,11 +11,12 @@ use epochwall_policy::Id;
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{
-    GrantState, HistoryInventory, InventoryVm, LeaseAges, SOURCE_LIMIT, VmSpec, VmView,
+    GrantState, HistoryInventory, InventoryVm, LeaseAges, RelayToAgent, SOURCE_LIMIT, VmSpec, VmView,
 };
-use epochwall_protocol::{HistoryId, Revision, Time};
+use epochwall_protocol::{HistoryId, LinkId, Revision, Time};
 use serde::{Deserialize, Serialize};
 
+use super::leader_contact::LeaderContact;
 use super::{Agent, RuleIndex};
 
 /// The current history, whose sessions can also end, and those before it.
@@ -38,6 +39,8 @@ pub struct FinalView {
     /// `lease_deadline` as a Unix time, which outlasts a reboot, and does not drift until the operator reconciles.
     unix_deadline: Option<Duration>,
     scoped_fleet_policies: Extension<Vec<Id>, { tags::SCOPED_FLEET_POLICIES }>,
+    /// With `lease_deadline`, which relates its times to `unix_deadline` after a reboot.
+    leader_contact: Extension<(LeaderContact, Time), { tags::VIEW_LEADER_CONTACT }>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,6 +49,8 @@ pub(super) struct FinalViews {
     /// The latest history of which the agent has had a state or a query, with or without a session.
     #[serde(skip)]
     offered_history: Option<HistoryId>,
+    /// Of the last history with a session.
+    leader_contact: Extension<(HistoryId, LeaderContact), { tags::SESSION_LEADER_CONTACT }>,
 }
 
 /// The views decide nothing, so they must not distinguish the states of a model check, which hashes this output.
@@ -61,8 +66,10 @@ impl<I: RuleIndex> Agent<I> {
         let Some(session) = &self.session else { return };
         let position = session.get_position();
         let vms = self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), vm.grants.permitted_epoch.is_some()));
+        let contact = self.final_views.leader_contact.filter(|&(history, _)| history == position.history);
         let view = FinalView {
             position,
+            leader_contact: Extension(contact.map(|(_, contact)| (contact, session.lease_deadline))),
             vms: vms.collect(),
             versions: self.cache.list_announced_versions(),
             fleet_version: self.vms.graph.fleet.version,
@@ -77,6 +84,38 @@ impl<I: RuleIndex> Agent<I> {
         views.insert(position.history, Arc::new(view));
         while views.len() > HISTORY_LIMIT {
             views.pop_first();
+        }
+    }
+
+    /// Call this before `message` is handled.
+    pub(super) fn record_leader_contact(&mut self, link: LinkId, message: &RelayToAgent, now: Time) {
+        match message {
+            RelayToAgent::Update(effects) | RelayToAgent::SharedUpdate(effects, _) => {
+                if let Some(last) = effects.last() {
+                    self.record_leader_silence(last.effect.history, Duration::ZERO, None, now);
+                }
+            }
+            RelayToAgent::Pong(silences) => {
+                for &(history, silence) in silences.iter().flatten() {
+                    self.record_leader_silence(history, silence, self.uplinks.get_ping_time(link), now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn record_leader_silence(&mut self, history: HistoryId, silence: Duration, pinged_at: Option<Time>, now: Time) {
+        if self.get_session_key().is_some_and(|key| key.history == history) {
+            let contact = &mut self.final_views.leader_contact;
+            contact.take_if(|(other, _)| *other != history);
+            contact.get_or_insert((history, LeaderContact::default())).1.record_message(silence, pinged_at, now);
+        } else if let Some(view) = self.final_views.views.get_mut(&history)
+            && let Some((mut contact, deadline)) = view.leader_contact.filter(|_| view.lease_deadline.is_some())
+        {
+            contact.record_end(silence, pinged_at, now);
+            if *view.leader_contact != Some((contact, deadline)) {
+                *Arc::make_mut(view).leader_contact = Some((contact, deadline));
+            }
         }
     }
 
@@ -130,6 +169,9 @@ impl FinalView {
             end: time.saturating_sub(deadline),
             midpoint: (time + self.lease_duration / 2).saturating_sub(deadline),
             spans_reboot: self.lease_deadline.is_none(),
+            leader_contact: Extension(self.leader_contact.and_then(|(contact, lease_deadline)| {
+                contact.compute_ages((time + lease_deadline).saturating_sub(deadline))
+            })),
         };
         let unix_ages = compute_ages(unix_time, self.unix_deadline?);
         // The wall clock can step and the lease clock drifts, so the former is the better one unless it has stepped.
@@ -187,6 +229,7 @@ mod tests {
             lease_duration: Duration::from_secs(6),
             unix_deadline: Some(Duration::from_secs(UNIX_DEADLINE_SECONDS)),
             scoped_fleet_policies: Extension::NONE,
+            leader_contact: Extension::NONE,
         }
     }
 

@@ -17,6 +17,7 @@ mod gates;
 mod grants;
 mod hosted_vms;
 mod inventory;
+mod leader_contact;
 mod lookup_map;
 mod lost_tables;
 mod migration_outcomes;
@@ -351,6 +352,7 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn handle_relay_message(&mut self, link: LinkId, message: RelayToAgent, now: Time) {
         self.measure_outage(now);
+        self.record_leader_contact(link, &message, now);
         if self.uplinks.record_message(link, now) {
             self.request_at = Time::ZERO;
             self.fetches.requests.request_check();
@@ -377,7 +379,7 @@ impl<I: RuleIndex> Agent<I> {
                 self.start_delta_job(delta);
                 self.actions.push_back(AgentAction::Send(link, AgentToRelay::BodyReceived));
             }
-            RelayToAgent::Pong => {
+            RelayToAgent::Pong(_) => {
                 self.uplinks.record_pong(link, now);
                 self.record_relay_contact();
             }

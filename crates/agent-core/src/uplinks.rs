@@ -331,6 +331,11 @@ impl Uplinks {
         Some(AgentAction::Send(id, AgentToRelay::Ping))
     }
 
+    /// Returns when the unanswered ping was sent. Any message on the link clears that.
+    pub fn get_ping_time(&self, id: LinkId) -> Option<Time> {
+        self.links.iter().find(|link| link.id == id)?.pinged_at
+    }
+
     pub fn record_pong(&mut self, id: LinkId, now: Time) {
         let Some(link) = self.links.iter_mut().find(|link| link.id == id) else { return };
         link.pings.record_pong(now);

@@ -77,6 +77,8 @@ pub struct Relay {
     stores: StoreLinks,
     /// The host of each slot.
     hosts: Vec<Id>,
+    /// The history of each slot's last report. After a restore, no other node may know of a host that is cut off.
+    reported_histories: Vec<Option<HistoryId>>,
     slots_by_host: BTreeMap<Id, Slot>,
     /// A link speaks for the host in its certificate, whatever its messages say.
     slots_by_link: BTreeMap<LinkId, Slot>,
@@ -96,6 +98,7 @@ impl Relay {
             config,
             stores: StoreLinks::default(),
             hosts: Vec::new(),
+            reported_histories: Vec::new(),
             slots_by_host: BTreeMap::new(),
             slots_by_link: BTreeMap::new(),
             fanout: Fanout::default(),
@@ -203,7 +206,7 @@ impl Relay {
                 let notices = self.stores.list_era_notices(link).into_iter();
                 self.actions.extend(notices.map(|(link, notice)| RelayAction::SendToStore(link, notice)));
             }
-            StoreToRelay::Position(position) => self.stores.record_position(link, position),
+            StoreToRelay::Position(position) => self.stores.record_position(link, position, now),
             StoreToRelay::Leading { history, term } => self.follow_leader(link, history, term, now),
             // Effects are committed, whichever leader sent them.
             StoreToRelay::Deliver(deliveries) => {
@@ -236,6 +239,7 @@ impl Relay {
     pub fn handle_agent_link_opened(&mut self, link: LinkId, host: Id, now: Time) {
         let slot = *self.slots_by_host.entry(host).or_insert_with_key(|host| {
             self.hosts.push(host.clone());
+            self.reported_histories.push(None);
             self.hosts.len().az::<Slot>() - 1
         });
         self.slots_by_link.insert(link, slot);
@@ -297,7 +301,10 @@ impl Relay {
             AgentToRelay::FetchDirectory => {
                 self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Directory(self.get_directory())))
             }
-            AgentToRelay::Ping => self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Pong)),
+            AgentToRelay::Ping => {
+                let pong = RelayToAgent::Pong(self.stores.measure_leader_silence(now));
+                self.actions.push_back(RelayAction::SendToAgent(link, pong));
+            }
         }
     }
 
@@ -316,6 +323,7 @@ impl Relay {
         let answer = self.fanout.acknowledge_updates(slot, link, update_count, now);
         self.batcher.add_timings(answer.completed, now);
         let Some(report) = report else { return };
+        self.reported_histories[slot as usize] = Some(report.session.history);
         // The next leader learns the host's statuses only from the report that is kept here.
         if self.fanout.list_reports(slot).any(|kept| kept.session == report.session && kept.sequence > report.sequence)
         {
@@ -358,7 +366,12 @@ impl Relay {
         if !self.stores.follow_leader(link, history, term) {
             return;
         }
-        let hello = Hello { history, term, location: self.config.location.clone(), capacity: self.config.capacity };
+        let reports = self.hosts.iter().zip(&self.reported_histories);
+        let former_hosts =
+            reports.filter_map(|(id, last)| last.filter(|&last| last < history).map(|it| (id.clone(), it)));
+        let (location, capacity) = (self.config.location.clone(), self.config.capacity);
+        let mut hello = Hello { history, term, location, capacity, former_hosts: Default::default() };
+        *hello.former_hosts = Some(Vec::from_iter(former_hosts)).filter(|hosts| !hosts.is_empty());
         self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Hello(hello)));
         let position = self.stores.get_position().map(RelayToStore::Position);
         self.actions.extend(position.map(|position| RelayAction::SendToStore(link, position)));

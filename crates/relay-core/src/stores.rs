@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochwall_policy::Id;
 use epochwall_protocol::lineage::{Era, Position, get_era};
-use epochwall_protocol::messages::{HasCapacity, Pong, RelayToStore};
+use epochwall_protocol::messages::{HasCapacity, LeaderSilence, Pong, RelayToStore};
 use epochwall_protocol::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT, STORE_CATCH_UP_DURATION};
 use epochwall_protocol::{HistoryId, LinkId, Revision, Term, Time};
 
@@ -30,6 +30,8 @@ pub(super) struct StoreLinks {
     term: Term,
     /// The last one that a leader has stated.
     position: Option<Position>,
+    /// When the leaders of the last two histories last stated theirs, which they do only while they serve.
+    served_at: BTreeMap<HistoryId, Time>,
 }
 
 impl StoreLinks {
@@ -76,10 +78,18 @@ impl StoreLinks {
         is_newest
     }
 
-    pub fn record_position(&mut self, link: LinkId, position: Position) {
+    pub fn record_position(&mut self, link: LinkId, position: Position, now: Time) {
         if self.leader_link == Some(link) {
             self.position = Some(position);
+            self.served_at.insert(position.history, now);
+            if self.served_at.len() > 2 {
+                self.served_at.pop_first();
+            }
         }
+    }
+
+    pub fn measure_leader_silence(&self, now: Time) -> LeaderSilence {
+        LeaderSilence::new(self.served_at.iter().map(|(&history, &time)| (history, now.saturating_sub(time))).collect())
     }
 
     pub fn get_position(&self) -> Option<Position> {

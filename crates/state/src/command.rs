@@ -476,6 +476,10 @@ pub enum Command {
     },
     /// Void unless it advances the running timer of a revert. Proposed from feature level 5.
     RecordRevertProgress(crate::RevertProgress),
+    /// Precedes the first session of a host whose joining the restore of `history` has lost. Proposed from feature level 5.
+    ReopenRestoreReview {
+        history: epochwall_protocol::HistoryId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

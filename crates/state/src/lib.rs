@@ -555,6 +555,7 @@ impl State {
             Command::ApproveSuspendedTokens => return self.approve_suspended_tokens(),
             Command::RevokeSuspendedTokens => return self.revoke_suspended_tokens(),
             Command::AcceptLostChanges => return self.accept_lost_changes(),
+            Command::ReopenRestoreReview { history } => return self.reopen_restore_review(history),
             Command::ReleaseSessions => return self.release_sessions(),
             Command::RecordCertificate { node, certificate } => return self.record_certificate(node, certificate),
             Command::SetCordon { host, is_cordoned } => return self.set_cordon(host, is_cordoned),

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use epochwall_policy::Id;
 use epochwall_protocol::content::DependencyId;
-use epochwall_protocol::messages::{HistoryInventory, InventoryVm, VmSpec};
+use epochwall_protocol::messages::{HistoryInventory, InventoryVm, LeaseAges, VmSpec};
+use epochwall_protocol::timing::STORE_LINK_TIMEOUT;
 use epochwall_protocol::{HistoryId, HostIndex, Revision};
 use smallvec::SmallVec;
 
@@ -137,7 +138,7 @@ impl<'a> Comparison<'a> {
         differences.into_values().collect()
     }
 
-    /// Lists the hosts that had no lease when an unchecked history ended. Changes were acknowledged without waiting for them.
+    /// Lists the hosts that had no lease or no leader when an unchecked history ended. Changes may have been made without them.
     pub fn list_outdated_hosts(&self) -> BTreeSet<HostIndex> {
         let (mut outdated_hosts, mut earlier_hosts) = (BTreeSet::new(), BTreeSet::new());
         for reports in self.group_reports().split_off(&self.find_first_unchecked_history()).into_values() {
@@ -448,12 +449,21 @@ impl Difference {
     }
 }
 
-/// Lists the hosts of `reports` whose lease is known to have ended before their history did.
+/// Lists the hosts of `reports` whose lease, or whose contact with a leader, may have ended before their history did.
 fn list_expired_hosts(reports: &[HostReport]) -> BTreeSet<HostIndex> {
     let leases = || reports.iter().filter_map(|report| Some((report.host, report.inventory.lease_ages?)));
     // Until its last lease was half over, a host may not have tried to renew it, so the history may have continued.
-    let history_age = leases().map(|(_, ages)| ages.midpoint).min();
-    leases().filter(|(_, ages)| Some(ages.end) > history_age).map(|(host, _)| host).collect()
+    let renewal_age = leases().map(|(_, ages)| ages.midpoint).min();
+    // Witnesses outlive the store. This is `None` if any host cannot tell when it lost the leader.
+    let contact_age = leases().map(|(_, ages)| Some(ages.leader_contact.0?.latest)).min().flatten();
+    let history_age = renewal_age.max(contact_age);
+    // A host of an isolated zone keeps its lease. The relays notice the leader's end at slightly different times.
+    let proven_age = leases().filter_map(|(_, ages)| ages.leader_contact.0?.proven).min();
+    let was_isolated = |ages: &LeaseAges| {
+        let ages = ages.leader_contact.zip(proven_age);
+        ages.is_some_and(|(contact, proven_age)| contact.latest.saturating_sub(STORE_LINK_TIMEOUT) > proven_age)
+    };
+    leases().filter(|(_, ages)| Some(ages.end) > history_age || was_isolated(ages)).map(|(host, _)| host).collect()
 }
 
 fn is_lost_claim(report: &HostReport, claim: &InventoryVm) -> bool {

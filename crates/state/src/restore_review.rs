@@ -2,7 +2,7 @@
 
 use epochwall_policy::Id;
 use epochwall_protocol::messages::Arrival;
-use epochwall_protocol::{HostIndex, Revision};
+use epochwall_protocol::{HistoryId, HostIndex, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{State, Tables, Vm};
@@ -84,6 +84,14 @@ impl State {
             return Err(Refusal::NotRestored);
         }
         self.tables.restore_review.get_or_insert_default().unaccepted_revision = None;
+        self.accept()
+    }
+
+    /// An acceptance does not cover the VMs of a host that the store did not know.
+    pub(super) fn reopen_restore_review(&mut self, history: HistoryId) -> Result<Outcome, Refusal> {
+        let source = self.restore_sources.iter().find(|source| source.history == history).ok_or(Refusal::Void)?;
+        let revision = source.revision.min(self.find_unaccepted_restore().unwrap_or(source.revision));
+        self.tables.restore_review.get_or_insert_default().unaccepted_revision = Some(revision);
         self.accept()
     }
 

@@ -144,7 +144,13 @@ impl Benchmark {
         });
         for (link, batch) in (0..).zip(replays) {
             let location = Location { address: link.to_string(), failure_domain: String::new(), zone: None };
-            let hello = Hello { history: 1, term: TERM, location, capacity: 4 * HOSTS_PER_RELAY };
+            let hello = Hello {
+                history: 1,
+                term: TERM,
+                location,
+                capacity: 4 * HOSTS_PER_RELAY,
+                former_hosts: Default::default(),
+            };
             self.node.handle_relay_link_opened(link, create_id("relay-", link), false, now);
             self.node.handle_relay_message(link, RelayToStore::Hello(hello), now);
             let message = RelayToStore::Hosts(batch);

@@ -126,8 +126,7 @@ fn add_comparison(plan: &mut ReconciliationPlan, comparison: &Comparison) -> BTr
             DependencyId::Group { .. } => {}
         }
     }
-    let outdated =
-        "it had no lease when the lost history ended, so it may have missed changes of its VMs and their rules";
+    let outdated = "it had no lease or no route to the store when the lost history ended, so it may have missed changes of its VMs and their rules";
     let missing = "its agent has started since the backup's history ended, or has not yet heard of the restore";
     let outdated_hosts = comparison.list_outdated_hosts().into_iter().map(|host| (host, outdated));
     outdated_hosts.chain(comparison.list_hosts_without_inventory().into_iter().map(|host| (host, missing))).collect()
@@ -180,6 +179,7 @@ async fn collect_reports(call: &Call) -> Result<Reports> {
         })
         .buffer_unordered(CONCURRENT_QUERY_LIMIT);
     let (mut answered_hosts, mut reports) = (Vec::new(), Reports::default());
+    reports.silent_hosts = list_lost_hosts(call, &tables)?;
     let describe_timeout = |_| ApiError::timeout("not every host was asked in time; raise timeout_ms");
     while let Some(answer) = timeout_at(call.deadline, answers.next()).await.map_err(describe_timeout)? {
         match answer.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))? {
@@ -200,10 +200,22 @@ async fn collect_reports(call: &Call) -> Result<Reports> {
         for ages in inventories.iter_mut().filter_map(|inventory| inventory.lease_ages.as_mut()) {
             ages.end = ages.end.saturating_add(now - received_at);
             ages.midpoint = ages.midpoint.saturating_add(now - sent_at);
+            if let Some(contact) = &mut *ages.leader_contact {
+                contact.latest = contact.latest.saturating_add(now - received_at);
+                contact.proven = contact.proven.map(|age| age.saturating_add(now - sent_at));
+            }
         }
         reports.inventories.insert(index, inventories);
     }
     Ok(reports)
+}
+
+/// Lists the hosts that are known to have joined after the backup, and that `tables` lacks.
+fn list_lost_hosts(call: &Call, tables: &Tables) -> Result<Vec<UnreportedHost>> {
+    let mut ids = BTreeSet::from_iter(call.api.store.read_leader(|leader, _, _| leader.list_lost_hosts())?);
+    tables.hosts.iter().for_each(|host| _ = ids.remove(&host.id));
+    let reason = "it joined after the backup, and cannot be asked until it has a session again";
+    Ok(ids.into_iter().map(|host| UnreportedHost { host, reason: reason.to_owned() }).collect())
 }
 
 struct HostAnswer {

@@ -375,7 +375,7 @@ impl AgentFixture {
                     self.reports.extend(report.map(|report| (link, update_count, report)));
                 }
                 AgentAction::Send(link, AgentToRelay::Ping) if !self.silent_links.contains(&link) => {
-                    self.agent.handle_relay_message(link, RelayToAgent::Pong, self.now);
+                    self.agent.handle_relay_message(link, RelayToAgent::Pong(Default::default()), self.now);
                 }
                 AgentAction::SendToWitness { datagram, .. } => {
                     let Some(reply) = self.witness.handle_datagram(&datagram, self.now) else {

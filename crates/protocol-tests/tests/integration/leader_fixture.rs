@@ -90,7 +90,16 @@ impl LeaderFixture {
         let _ = self.node.apply_entry(self.term, None, self.now);
         for link in [PRIMARY, SECONDARY] {
             let location = Location { address: link.to_string(), failure_domain: String::new(), zone: None };
-            self.send(link, RelayToStore::Hello(Hello { history: 1, term: self.term, location, capacity: 10 }));
+            self.send(
+                link,
+                RelayToStore::Hello(Hello {
+                    history: 1,
+                    term: self.term,
+                    location,
+                    capacity: 10,
+                    former_hosts: Default::default(),
+                }),
+            );
             for (slot, host) in (0..).zip(HOSTS) {
                 self.send_event(link, slot, HostEvent::Attached { host: parse_id(host), is_primary: link == PRIMARY });
             }

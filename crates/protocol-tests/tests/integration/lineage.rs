@@ -105,7 +105,13 @@ impl World {
         }
         self.node.handle_relay_link_opened(RELAY_LINK, parse_id("relay-0"), false, now);
         let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
-        self.send(RelayToStore::Hello(Hello { history, term, location, capacity: 10 }));
+        self.send(RelayToStore::Hello(Hello {
+            history,
+            term,
+            location,
+            capacity: 10,
+            former_hosts: Default::default(),
+        }));
         for (slot, host) in (0..).zip(HOSTS) {
             self.send_event(slot, HostEvent::Attached { host: parse_id(host), is_primary: true });
         }

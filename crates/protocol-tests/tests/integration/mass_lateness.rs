@@ -27,7 +27,16 @@ fn create_late_fleet() -> (LeaderFixture, Revision) {
     fixture.responsive_links.push(LARGE_RELAY);
     let location = Location { address: "large".to_owned(), failure_domain: String::new(), zone: None };
     let term = fixture.get_leader().0.get_term();
-    fixture.send(LARGE_RELAY, RelayToStore::Hello(Hello { history: 1, term, location, capacity: FLEET.end }));
+    fixture.send(
+        LARGE_RELAY,
+        RelayToStore::Hello(Hello {
+            history: 1,
+            term,
+            location,
+            capacity: FLEET.end,
+            former_hosts: Default::default(),
+        }),
+    );
     let revision = fixture.commit(put_policy("acme.db", [7]));
     fixture.report(PRIMARY, 2, revision);
     (fixture, revision)

@@ -18,7 +18,10 @@ fn relays_with_one_id_are_both_listed_and_one_outlives_the_other() {
         };
         fixture.node.handle_relay_link_opened(link, parse_id("relay-0"), is_embedded, fixture.now);
         let location = Location { address: "2".into(), failure_domain: String::new(), zone: None };
-        fixture.send(link, RelayToStore::Hello(Hello { history: 1, term, location, capacity: 10 }));
+        fixture.send(
+            link,
+            RelayToStore::Hello(Hello { history: 1, term, location, capacity: 10, former_hosts: Default::default() }),
+        );
         fixture.run_for(100);
         assert!(has_relay(&fixture, "0") && has_relay(&fixture, "2"));
         fixture.node.handle_link_closed(link, fixture.now);

@@ -84,7 +84,7 @@ fn silent_link_loses_its_primary_role_and_regains_it_by_an_answer() {
     fixture.silent_links.insert(0);
     fixture.run_for(8_500);
     assert_eq!((get_primary(&fixture), fixture.links.contains(&0)), (Some(1), true));
-    fixture.receive(0, RelayToAgent::Pong);
+    fixture.receive(0, RelayToAgent::Pong(Default::default()));
     assert_eq!(get_primary(&fixture), Some(0));
 }
 
@@ -140,7 +140,7 @@ fn choose_relays(host_number: usize, directory: &Arc<Directory>) -> Vec<usize> {
                 _ => {}
             }
         }
-        links.keys().for_each(|&link| agent.handle_relay_message(link, RelayToAgent::Pong, now));
+        links.keys().for_each(|&link| agent.handle_relay_message(link, RelayToAgent::Pong(Default::default()), now));
         now += Duration::from_millis(500);
     }
     let primary = agent.get_primary_link().unwrap().0;
@@ -182,7 +182,7 @@ fn run_with_full_relays(host_number: usize, directory: &Arc<Directory>, full_cou
                 }
                 AgentAction::Send(link, _) if relays_by_link[&link] < full_count => agent.handle_link_closed(link, now),
                 AgentAction::Send(link, AgentToRelay::Ping) => {
-                    agent.handle_relay_message(link, RelayToAgent::Pong, now);
+                    agent.handle_relay_message(link, RelayToAgent::Pong(Default::default()), now);
                 }
                 AgentAction::Disconnect(_) => disconnection_count += 1,
                 _ => {}
@@ -264,7 +264,7 @@ fn list_admissions(
                     }
                 }
                 AgentAction::Send(link, AgentToRelay::Ping) if links[&link].1 == RelayResponse::Admission => {
-                    agent.handle_relay_message(link, RelayToAgent::Pong, now);
+                    agent.handle_relay_message(link, RelayToAgent::Pong(Default::default()), now);
                 }
                 AgentAction::Disconnect(link) => drop(links.remove(&link)),
                 _ => {}

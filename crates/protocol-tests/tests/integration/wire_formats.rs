@@ -203,7 +203,7 @@ fn agent_service_matches_the_golden_file() {
             rules: Some((Revision(38), Content::Rules(build_mixed_rules()))),
             revocations: Default::default(),
         }),
-        RelayToAgent::Pong,
+        RelayToAgent::Pong(Default::default()),
         RelayToAgent::AvoidRelay("relay:1".into()),
         RelayToAgent::Delta(Body {
             key: create_key(POLICY, Revision(37)),
@@ -242,7 +242,13 @@ fn store_service_matches_the_golden_file() {
             other_store: Some((parse_id("store-0"), 40)),
             ..Default::default()
         }),
-        RelayToStore::Hello(Hello { history, term: Term(term), location, capacity: 41 }),
+        RelayToStore::Hello(Hello {
+            history,
+            term: Term(term),
+            location,
+            capacity: 41,
+            former_hosts: Default::default(),
+        }),
         RelayToStore::Hosts(HostBatch {
             events: vec![(42, HostEvent::Detached)],
             confirmations: vec![Confirmation { revision: Revision(43), slots: vec![44] }],

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_encoding::{Encoded, Extension, tags};
 use epochwall_policy::Id;
@@ -46,13 +47,16 @@ pub struct AbandonedSession {
     pub witnesses: WitnessView,
 }
 
+/// For each of the last two histories, the time since the relay has heard a serving leader of it.
+pub type LeaderSilence = Extension<Vec<(HistoryId, Duration)>, { tags::LEADER_SILENCE }>;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayToAgent {
     /// Answers [`AgentToRelay::FetchDirectory`]. An agent of release 0.3 gets it in place of each [`Self::DirectoryDelta`].
     Directory(Arc<Directory>),
     Update(Vec<ChainedEffect>),
     Body(Body),
-    Pong,
+    Pong(LeaderSilence),
     /// The relay with this address has not been answering the leader, so bodies are better fetched from another.
     /// A relay without a leader also answers `Open` with its own address.
     AvoidRelay(String),

@@ -164,6 +164,17 @@ pub struct LeaseAges {
     pub midpoint: Duration,
     /// The host has rebooted since, so only its wall clock gives the ages, and that may have stepped.
     pub spans_reboot: bool,
+    /// `None` before release 0.5.
+    pub leader_contact: Extension<ContactAges, { tags::LEADER_CONTACT_AGES }>,
+}
+
+/// How long ago a host last had a route to a serving leader of a history.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ContactAges {
+    /// It is known to have had one this recently.
+    pub proven: Option<Duration>,
+    /// It has had none for at least this long.
+    pub latest: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -96,6 +96,8 @@ pub struct Hello {
     pub location: Location,
     /// The number of hosts that the relay accepts as their primary.
     pub capacity: u32,
+    /// Each host whose last report to this relay was of a history before `history`, with that history.
+    pub former_hosts: Extension<Vec<(Id, HistoryId)>, { tags::FORMER_HOSTS }>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

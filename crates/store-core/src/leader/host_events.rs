@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_policy::Id;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{
     Delivery, Effect, EffectKind, HostBatch, HostEvent, HostState, RelayTiming, Report, RuleChanges, SessionRequest,
@@ -48,6 +49,7 @@ impl Leader {
             (HostEvent::Abandoned(session), _) => {
                 if let Some(id) = self.routes.find_host_id(state, route) {
                     self.verification.record_abandoned_session(state, id, &session);
+                    self.lost_hosts.record_session(state, id, session.position.history);
                 }
             }
             (HostEvent::Report(report), host) if state.is_divergent(report.get_position()) => {
@@ -135,7 +137,13 @@ impl Leader {
     fn propose_session(&mut self, state: &State, id: Id, request: SessionRequest, now: Time) {
         if self.can_open_sessions(state) && self.open_timers.claim_proposal(request.nonce, now) {
             match state.check_agent_level(&id, *request.feature_level).and(state.choose_session_zone(&id, &request)) {
-                Ok(_) => self.propose(Command::OpenSession { host: id, request }),
+                Ok(_) => {
+                    let history = self.lost_hosts.find_history(state, &id).filter(|_| state.feature_level >= LEVEL_5);
+                    if let Some(history) = history {
+                        self.propose(Command::ReopenRestoreReview { history });
+                    }
+                    self.propose(Command::OpenSession { host: id, request });
+                }
                 Err(refusal) => self.actions.push_back(StoreAction::LogRefusedSession(refusal)),
             }
         }

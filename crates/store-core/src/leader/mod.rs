@@ -12,6 +12,7 @@ mod host_events;
 mod host_levels;
 mod large_states;
 mod liveness;
+mod lost_hosts;
 mod migration_outcomes;
 mod placements;
 mod probes;
@@ -124,6 +125,7 @@ pub struct Leader {
     skip_timer: ProposalTimer,
     expiry_timer: ProposalTimer,
     revert_timer: ProposalTimer,
+    lost_hosts: lost_hosts::LostHosts,
     /// Keyed by the session's nonce.
     open_timers: ProposalTimers<[u8; 32]>,
     retirement_timers: ProposalTimers<(Id, Epoch)>,
@@ -167,6 +169,7 @@ impl Leader {
             skip_timer: ProposalTimer::default(),
             expiry_timer: ProposalTimer::default(),
             revert_timer: ProposalTimer::default(),
+            lost_hosts: Default::default(),
             open_timers: ProposalTimers::default(),
             retirement_timers: ProposalTimers::default(),
             backlog_limit: BacklogLimit::new(now),
@@ -349,6 +352,9 @@ impl Leader {
         self.routes.add_relay(&mut self.shards, link, now);
         self.actions.extend(announce_revocations(&replica.state, link));
         self.actions.extend(announce_term(&replica.state, link));
+        for (host, history) in hello.former_hosts.iter().flatten() {
+            self.lost_hosts.record_session(&replica.state, host, *history);
+        }
         let (id, is_embedded) = peer;
         self.directory.add_relay(link, id, is_embedded, hello, now);
         if let Some(directory) = self.directory.get_directory() {

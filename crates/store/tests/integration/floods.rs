@@ -173,7 +173,7 @@ async fn check_flood(
             while let Ok(message) = receiver.receive().await {
                 match message {
                     RelayToAgent::Body(_) => body_count.fetch_add(1, Ordering::Relaxed),
-                    RelayToAgent::Pong => pong_count.fetch_add(1, Ordering::Relaxed),
+                    RelayToAgent::Pong(_) => pong_count.fetch_add(1, Ordering::Relaxed),
                     _ => 0,
                 };
             }
@@ -186,7 +186,8 @@ async fn check_flood(
         sequence += 1;
         tokio::time::sleep(PING_INTERVAL).await;
         let requested_at = Instant::now();
-        call(&mut bystander, &AgentToRelay::Ping, |message| matches!(message, RelayToAgent::Pong).then_some(())).await;
+        call(&mut bystander, &AgentToRelay::Ping, |message| matches!(message, RelayToAgent::Pong(_)).then_some(()))
+            .await;
         slowest_ping = slowest_ping.max(requested_at.elapsed());
         let status = fixture.store.read_leader(|leader, replica, now| {
             leader.get_host_status(replica, replica.state.find_host("flooder").unwrap(), now)

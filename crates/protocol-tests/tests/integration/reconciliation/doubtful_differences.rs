@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::lineage::{Position, TERMS_PER_ERA};
-use epochwall_protocol::messages::{HistoryInventory, InventoryVm, LeaseAges};
+use epochwall_protocol::messages::{ContactAges, HistoryInventory, InventoryVm, LeaseAges};
 use epochwall_protocol::{Epoch, HistoryId, HostIndex, Revision, Term};
 use epochwall_state::command::{Command, LostWrite, Refusal};
 use epochwall_state::reconciliation::DifferenceKind::{Changed, Created, Deleted, Moved};
@@ -347,7 +347,8 @@ fn host_whose_lease_ended_before_the_history_is_outdated() {
     for (end_ages, expected_hosts) in [([900, 902, 901], vec![]), ([900, 904, 901], vec![1])] {
         for (inventory, end_age) in fleet.0.values_mut().flatten().zip(end_ages) {
             let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-            inventory.lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
+            inventory.lease_ages =
+                Some(LeaseAges { end, midpoint, spans_reboot: false, leader_contact: Default::default() });
         }
         let expected_obstacle = expected_hosts.first().map(|_| Obstacle::OutdatedHost);
         assert_eq!(Vec::from_iter(fleet.compare(&fixture).list_outdated_hosts()), expected_hosts);
@@ -356,11 +357,36 @@ fn host_whose_lease_ended_before_the_history_is_outdated() {
 }
 
 #[test]
+fn host_is_outdated_by_its_contact_with_the_leader_whenever_its_witnesses_stopped() {
+    let (mut fleet, fixture) = lose_commands([]);
+    // For each host, the ages of its lease's end and of its last contact.
+    let cases = [
+        // The witnesses of three zones stop one after another, and after the store.
+        ([(912, Some(920)), (906, Some(920)), (900, Some(920))], vec![]),
+        // The third host may have had a leader until its witnesses stopped.
+        ([(912, Some(920)), (906, Some(920)), (900, None)], vec![0, 1]),
+        // The first host is in an isolated zone, and the second is waited out although its relay has the leader.
+        ([(900, Some(930)), (925, Some(920)), (900, Some(920))], vec![0, 1]),
+    ];
+    for (ages, expected_hosts) in cases {
+        for (inventory, (end_age, contact_age)) in fleet.0.values_mut().flatten().zip(ages) {
+            let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
+            let contact =
+                contact_age.map(Duration::from_secs).map(|age| ContactAges { proven: Some(age), latest: age });
+            let leader_contact = epochwall_encoding::Extension(contact);
+            inventory.lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false, leader_contact });
+        }
+        assert_eq!(Vec::from_iter(fleet.compare(&fixture).list_outdated_hosts()), expected_hosts);
+    }
+}
+
+#[test]
 fn later_restore_names_a_host_until_a_reconciliation_is_finished() {
     let (mut fleet, mut first) = lose_commands([]);
     for (inventory, end_age) in fleet.0.values_mut().flatten().zip([910, 900, 900]) {
         let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-        inventory.lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
+        inventory.lease_ages =
+            Some(LeaseAges { end, midpoint, spans_reboot: false, leader_contact: Default::default() });
     }
     let fleet = fleet.record_history(&first.state);
     let list_hosts =
@@ -452,7 +478,8 @@ fn expired_lease_blocks_only_the_differences_of_its_history() {
             for (&index, inventories) in &mut fleet.0 {
                 let end_age = if is_expired && index > 0 { 910 } else { 900 };
                 let [end, midpoint] = [end_age, end_age + 3].map(Duration::from_secs);
-                inventories.last_mut().unwrap().lease_ages = Some(LeaseAges { end, midpoint, spans_reboot: false });
+                inventories.last_mut().unwrap().lease_ages =
+                    Some(LeaseAges { end, midpoint, spans_reboot: false, leader_contact: Default::default() });
             }
             fixture = restore_state(&backup, restore_count * HISTORY.0);
             assert_eq!(fleet.list_differences(&fixture), [(Moved, is_expired.then_some(Obstacle::OutdatedHost))]);

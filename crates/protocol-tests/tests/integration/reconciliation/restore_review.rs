@@ -94,6 +94,15 @@ fn second_restore_keeps_the_earlier_loss_until_it_is_accepted() {
 }
 
 #[test]
+fn host_of_a_source_reopens_an_accepted_review() {
+    let mut fixture = restore_state(&Fixture::new().state, HISTORY.0);
+    fixture.accept(Command::AcceptLostChanges);
+    assert_eq!(fixture.refuse(Command::ReopenRestoreReview { history: 2 }), Refusal::Void);
+    fixture.accept(Command::ReopenRestoreReview { history: 1 });
+    assert_eq!(fixture.state.find_unaccepted_restore(), Some(BACKUP));
+}
+
+#[test]
 fn held_restore_accepts_a_feature_that_the_hosts_lacked_in_the_backup_and_then_bars_such_agents() {
     let open_old_session = |secret| {
         let Command::OpenSession { host, mut request } = open_session(0, secret, &[0]) else { unreachable!() };

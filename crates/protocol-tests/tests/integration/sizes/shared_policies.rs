@@ -123,7 +123,7 @@ fn event_allocates_nothing_for_a_vm_that_waits_for_its_rules() {
         fixture.send_changes(changes);
         count_allocated_bytes(|| {
             fixture.agent.handle_timeout(fixture.now);
-            fixture.agent.handle_relay_message(0, RelayToAgent::Pong, fixture.now);
+            fixture.agent.handle_relay_message(0, RelayToAgent::Pong(Default::default()), fixture.now);
         })
     });
     assert_eq!(few, many);
