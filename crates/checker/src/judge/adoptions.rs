@@ -1,10 +1,14 @@
 //! Adoption: a port learns exactly the connections that its rules at the attachment allow, and on which the guest sends in time.
 
+use std::collections::HashSet;
+
 use epochwall_policy::Direction;
 
 use super::Report;
 use super::availability::Outages;
+use super::flow_logs::WRITE_DELAY;
 use crate::adoptions::{Adoption, Segment, Service};
+use crate::flow_logs::FlowLine;
 use crate::history::{Effect, Fault, History, NEVER, Promise};
 
 /// A host's clock may be slewed by less than the inverse of this.
@@ -42,6 +46,51 @@ pub fn check_adoptions(history: &History, outages: &Outages, report: &mut Report
                 report.add_violation(promise, segment.received, reason, &(&adoption.vm, segment));
             }
         }
+    }
+}
+
+/// `flows` are those of the adopting VM, whose rules log nothing. Each adopted connection has one, which reports its guessed origin.
+pub fn check_flows(
+    adoption: &Adoption,
+    flows: &[&FlowLine],
+    history: &History,
+    outages: &Outages,
+    report: &mut Report,
+) {
+    let iter_guest_segments = || adoption.segments.iter().filter(|segment| segment.direction == Direction::Egress);
+    let get_ports = |segment: &Segment| [segment.guest_port, segment.service as u16];
+    let mut reported_connections = HashSet::new();
+    for flow in flows {
+        let ports = [flow.source_port, flow.destination_port];
+        // A host without its files takes the repeated attachment for the first.
+        let has_table_loss =
+            |segment: &Segment| outages.has_table_loss(&adoption.host, adoption.sent, segment.received);
+        let has_caused_record = |segment: &Segment| {
+            (get_ports(segment), &segment.host) == (ports, &flow.host)
+                && segment
+                    .reply
+                    .is_none_or(|reply| (reply.verdict, reply.epoch, reply.version) == (0, flow.epoch, flow.version))
+                && (may_adopt(adoption, segment, &history.faults) || has_table_loss(segment))
+        };
+        let is_expected = (flow.event.as_str(), flow.direction, flow.verdict.as_str(), flow.reason.as_deref())
+            == ("existing", Direction::Egress, "allow", Some("unknown_opener"));
+        let is_first = reported_connections.insert((ports, flow.process));
+        report.counts.flow_records += 1;
+        report.counts.existing_flow_records += 1;
+        if !(is_expected && is_first && iter_guest_segments().any(has_caused_record)) {
+            report.add_violation(Promise::FlowLog, adoption.sent, "no adoption has caused this record", flow);
+        }
+    }
+    // Without any record, the agents may have no flow log.
+    let lacks_record = |segment: &&Segment| {
+        !history.flows.is_empty()
+            && must_adopt(adoption, segment, &history.faults)
+            && outages.has_only_graceful_restarts(&adoption.host, adoption.sent, segment.received + WRITE_DELAY)
+            && !reported_connections.iter().any(|(ports, _)| *ports == get_ports(segment))
+    };
+    if let Some(segment) = iter_guest_segments().find(lacks_record) {
+        let reason = "this adopted connection has no record";
+        report.add_violation(Promise::FlowLog, segment.received, reason, &(&adoption.vm, segment));
     }
 }
 

@@ -9,7 +9,7 @@ use crate::flow_logs::FlowLine;
 use crate::history::{History, NEVER, Probe, Promise, Time};
 
 /// A record is in its file within this time.
-const WRITE_DELAY: Time = 5_000_000;
+pub const WRITE_DELAY: Time = 5_000_000;
 
 pub fn check_sequences(history: &History, report: &mut Report) {
     let mut numbers = HashSet::new();

@@ -62,6 +62,10 @@ fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
         flows_by_vm.entry(&flow.vm).or_default().push(flow);
         probes_by_vm.entry(&flow.vm).or_default();
     }
+    for adoption in &history.adoptions {
+        let flows = flows_by_vm.remove(&adoption.vm).unwrap_or_default();
+        adoptions::check_flows(adoption, &flows, &history, &outages, &mut report);
+    }
     let mut listings_by_vm = HashMap::<_, Vec<_>>::new();
     for listing in &history.listings {
         listings_by_vm.entry(&listing.vm).or_default().push(listing);

@@ -4,6 +4,7 @@ use epochwall_policy::Direction::{self, Egress, Ingress};
 
 use super::fixture::*;
 use crate::adoptions::{Adoption, Segment, Service};
+use crate::flow_logs::FlowLine;
 use crate::history::Promise::{self, *};
 use crate::history::{Effect, History, Reply, Restore, Time};
 use crate::rules::create_id;
@@ -75,5 +76,46 @@ fn an_adopted_connection_needs_its_rule_until_a_restore_returns_that() {
     assert_reply(&[P5], Service::Revoked, Some(TIMELY), (3500, "a", FORWARDED, (3, 20)), |_| ());
     assert_reply(&[], Service::Revoked, Some(TIMELY), (7000, "a", FORWARDED, (100, 100)), |history| {
         history.restores.push(Restore { source_revision: 8, revision: 100, sent: 6000 });
+    });
+}
+
+fn add_record(history: &mut History, edit: fn(&mut FlowLine)) {
+    let address = [10, 0, 0, 5].into();
+    let mut flow = FlowLine {
+        event: "existing".into(),
+        vm: create_id("adopted"),
+        nic: None,
+        direction: Egress,
+        protocol: 6,
+        source: address,
+        source_port: 1,
+        destination: address,
+        destination_port: Service::Kept as u16,
+        verdict: "allow".into(),
+        reason: Some("unknown_opener".into()),
+        rule: None,
+        version: 2,
+        epoch: 3,
+        host: create_id("a"),
+        process: 1,
+        sequence: 1000 + history.flows.len() as u64,
+    };
+    edit(&mut flow);
+    history.flows.push(flow);
+}
+
+#[test]
+fn an_adopted_connection_has_exactly_one_record_of_its_guessed_origin() {
+    let assert_records = |expected: &[Promise], doctor| {
+        assert_reply(expected, Service::Kept, Some(TIMELY), (2500, "a", FORWARDED, (3, 2)), doctor);
+    };
+    assert_records(&[], |history| add_record(history, |_| ()));
+    assert_records(&[FlowLog], |history| add_record(history, |flow| flow.reason = None));
+    assert_records(&[FlowLog], |history| add_record(history, |flow| flow.version = 4));
+    assert_records(&[FlowLog], |history| (0..2).for_each(|_| add_record(history, |_| ())));
+    // The record of another adoption shows that the agents have flow logs.
+    assert_records(&[FlowLog], |history| {
+        history.adoptions.push(Adoption { vm: create_id("other"), ..history.adoptions[0].clone() });
+        add_record(history, |_| ());
     });
 }
