@@ -34,6 +34,8 @@ define_tags! {
     REQUIRED_TABLE = 405,
     SAVED_BOOT_REVISION = 406,
     TABLE_FORMER_SOURCE = 407,
+    CAVEAT_RECEIVER_EPOCH = 408,
+    CLAIM_EXISTENCE_REVISION = 409,
 
     // Revocation records, from 30.
     DEPENDENCY_RECORD = 30,
