@@ -101,6 +101,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [When the gate moves in a QEMU migration](qemu-switchover.md)
 - [Following libvirt without a token](libvirt-service.md)
 - [The Neutron driver revokes before it commits](neutron-driver.md)
+- [The Neutron driver follows rows](neutron-driver-follows-rows.md)
+- [The Neutron driver confirms and fences placements](neutron-driver-placements.md)
 - [The migration driver observes the guest's state](driver-observes-guest-state.md)
 - [Keeping a stale copy paused](stale-copies.md)
 - [Restarting an agent under traffic](agent-restart.md)

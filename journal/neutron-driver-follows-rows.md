@@ -36,3 +36,17 @@ A method that is missing from that list still has its removals revoked, and its 
 One write in seven meets a fault: the store has no majority, the first write arrives late, or the API process is killed. The client then repeats the request, rolls it back, or waits for the worker.
 The proxy refuses the workers' comparison, which would hide a miss.
 
+With 0.4's driver it fails at its fourth write. With the new one it found [one more bug](bugs/bug-neutron-hidden-address.md).
+
+## Cost
+
+The median of 12 requests, in seconds, in three alternating runs on a busy machine:
+
+| Request | 0.4 | Now | Added work |
+|---|---|---|---|
+| Create a rule | 0.11–0.14 | 0.16–0.17 | The quota, and the pending sets |
+| Delete a rule | 0.09–0.10 | 0.13–0.14 | A second attempt |
+| Create a bound port | 0.41–0.50 | 0.50–0.59 | The port's rows, and the confirmation |
+| Move a port | 0.39–0.49 | 0.48–0.58 | The same |
+| Remove a port's group | 0.86–0.90 | 0.41–0.44 | None; it no longer waits for Neutron's retry delay |
+| Delete a port | 0.22–0.26 | 0.37–0.40 | A second attempt |

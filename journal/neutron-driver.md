@@ -1,5 +1,7 @@
 # The Neutron driver revokes before it commits
 
+Release 0.5 replaced the events with [rows](neutron-driver-follows-rows.md), and changed the [placements](neutron-driver-placements.md).
+
 ## Problem
 
 Neutron commits a change and then tells its drivers. It neither rolls back nor retries. With a store that had lost its majority, a 174-line prototype showed two ways to report a revocation that never happened:

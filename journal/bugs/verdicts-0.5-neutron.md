@@ -15,3 +15,5 @@ The port can use only its own addresses and MAC addresses, and its rules apply t
 | Refuse each port whose lists allow an unlisted combination | Rejected. That is every pair with a MAC address of its own, so VRRP with a virtual MAC address would not work |
 | Use an additional NIC for each MAC address | Not possible: each NIC needs its own TAP |
 | Give each additional MAC address a list of addresses | It would fix this. It changes the VM's stored format, the API, the address checks of IP, ARP and neighbor discovery, and the flow cache. It has not been tried |
+
+The case `port_mixes_address_pairs` shows it.

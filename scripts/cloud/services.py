@@ -138,7 +138,7 @@ class Cloud:
         send_request(self.address, port, "GET", "/")
 
     def wait_for_neutron(self, port: int, headers: Mapping[str, str] | None = None) -> None:
-        """A process compiles its routes in its first requests, and can answer a concurrent one with 404 meanwhile."""
+        """A process's first requests are slow, because it compiles its routes and queries in them."""
         self.wait_for_api(port)
         for _ in range(WARM_UP_REQUEST_COUNT):
             send_request(self.address, port, "GET", "/v2.0/security-groups/none", None, headers)

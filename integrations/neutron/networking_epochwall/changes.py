@@ -26,8 +26,8 @@ TRACKED_COLUMNS: dict[sa.FromClause, set[str]] = {
     records.ADDRESS_GROUPS: set(),
     records.DEFAULT_GROUPS: set(),
 }
-# The driver reads these rows, or their port, before they are inserted. It reads the others afterwards.
-EARLY_INSERTION_TABLES = (*PORT_CHILD_TABLES, records.BINDINGS)
+# These rows are recorded before they are inserted, and the others afterwards.
+EARLY_INSERTION_TABLES = (*PORT_CHILD_TABLES, records.BINDINGS, records.ADDRESSES)
 
 
 class Operation(Enum):
@@ -131,6 +131,9 @@ class RowRecorder:
             self._record_item(address_sets, row.address, operation)
             if operation is not Operation.DELETE:
                 conversion.convert_prefix(row.address)
+                for address_set in address_sets:
+                    # With the request's spelling of the id, Neutron would neither show nor remove the address.
+                    row.address_group_id = address_set.neutron_id
         elif table is records.DEFAULT_RULES and operation is not Operation.DELETE:
             validation.validate_default_rule(dict(row))
 

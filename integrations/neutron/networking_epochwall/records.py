@@ -155,8 +155,9 @@ def has_foreign_member(connection: sa.Connection, group_ids: Collection[str], pr
 
 
 def read_addresses(connection: sa.Connection, address_group_id: str) -> list[str]:
-    query = sa.select(ADDRESSES.c.address).where(ADDRESSES.c.address_group_id == address_group_id)
-    return list(connection.scalars(query))
+    """Neutron does not show an address whose row has another spelling of the id."""
+    rows = _read_rows(connection, ADDRESSES, ADDRESSES.c.address_group_id == address_group_id)
+    return [row["address"] for row in rows if row["address_group_id"] == address_group_id]
 
 
 def find_port(connection: sa.Connection, port_id: str) -> Record | None:

@@ -90,7 +90,9 @@ class WriteGenerator:
 
     def _choose_group_ids(self) -> list[str]:
         # The newest groups, which the rules are added to.
-        return [group["id"] for group in self._choose_items(self._state.groups[-3:], 2)]
+        groups = self._choose_items(self._state.groups[-3:], 2)
+        # Neutron refuses a port with both a stateful and a stateless group.
+        return [group["id"] for group in groups if group["stateful"] == groups[0]["stateful"]]
 
     def _describe_item(self, **fields: object) -> JsonObject:
         """The description orders the items."""

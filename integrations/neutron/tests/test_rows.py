@@ -61,6 +61,17 @@ class RowTests(DriverTestCase):
         self.call("DELETE", f"ports/{port['id'].upper()}", status=204)
         self.assertIsNone(self.find_resource(f"/v1/vms/{port['id']}"))
 
+    def test_address_group_admits_only_the_addresses_that_neutron_shows(self) -> None:
+        address_group = self.create_resource("address_group")
+        uppercase_id, set_path = address_group["id"].upper(), self.get_set_path(address_group)
+        run_sql(
+            f"INSERT INTO address_associations (address, address_group_id) VALUES ('{PREFIXES[1]}', '{uppercase_id}')"
+        )
+        for action, expected in (("add_addresses", PREFIXES[:1]), ("remove_addresses", [])):
+            self.call("PUT", f"address-groups/{uppercase_id}/{action}", {"addresses": PREFIXES[:1]})
+            self.assertEqual(self.call("GET", f"address-groups/{address_group['id']}")["addresses"], expected)
+            self.assertEqual(self.client.read_resource(set_path, create_options())["addresses"], expected)
+
     def test_device_owner_is_compared_with_regard_to_case(self) -> None:
         self.create_port(device_owner="Network:DHCP", fixed_ips=[{"ip_address": "10.1.0.2"}])
         self.assertEqual(self.read_vm(self.create_port())["dhcp_servers"], ["10.1.0.1"])
