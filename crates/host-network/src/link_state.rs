@@ -91,6 +91,18 @@ impl LinkState {
         })
     }
 
+    /// Adds the other end of each veth pair. Returns `None` if any interface may depend on `indexes`, as on a bridge.
+    pub fn add_dependent_indexes(mut indexes: BTreeSet<u32>) -> Option<BTreeSet<u32>> {
+        for index in indexes.clone() {
+            // The members of a deleted bridge have notifications of their own.
+            match Self::read_by_index(index).ok()? {
+                Some(link) if link.is_bridge() => return None,
+                link => indexes.extend(link.and_then(|link| link.peer_index)),
+            }
+        }
+        Some(indexes)
+    }
+
     fn has_detail(&self, kind: u16, value: &str) -> bool {
         find_attribute(&self.details, &[kind]).is_some_and(|actual| read_string(actual) == value)
     }

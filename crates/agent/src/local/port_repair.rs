@@ -75,18 +75,17 @@ impl AgentNode {
         let (mut polled_state, mut defective_ids) = (None, BTreeSet::new());
         loop {
             let (file, is_periodic) = (self.ports.get_published_file(), Instant::now() >= deadline);
-            let port_indexes =
-                BTreeSet::from_iter(file.ports.values().flat_map(|record| record.interface_indexes).flatten());
-            // Any other interface may be the peer or the bridge of a port.
-            let mut indexes =
-                changes.as_ref().map(|changes| &changes.indexes).filter(|indexes| indexes.is_subset(&port_indexes));
+            let mut indexes = changes.as_ref().map(|changes| changes.indexes.clone());
+            if let Some(changed_indexes) = indexes.take_if(|indexes| !indexes.is_empty()) {
+                indexes = run_blocking(move || LinkState::add_dependent_indexes(changed_indexes)).await;
+            }
             if is_periodic {
                 deadline = Instant::now() + SCAN_INTERVAL;
                 let file = file.clone();
                 let previous_state = polled_state.replace(run_blocking(move || PolledState::read_state(&file)).await);
                 indexes = indexes.filter(|_| previous_state == polled_state);
             }
-            defective_ids.extend(file.select_ports(indexes));
+            defective_ids.extend(file.select_ports(indexes.as_ref()));
             let scan_duration;
             (defective_ids, scan_duration) = self.repair_ports(defective_ids, is_periodic).await;
             let filter_indexes = changes.as_ref().map(|changes| &changes.filter_indexes);
