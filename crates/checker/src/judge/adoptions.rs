@@ -49,7 +49,8 @@ pub fn check_adoptions(history: &History, outages: &Outages, report: &mut Report
     }
 }
 
-/// `flows` are those of the adopting VM, whose rules log nothing. Each adopted connection has one, which reports its guessed origin.
+/// `flows` are those of the adopting VM, whose own rules log nothing. Each adopted connection has one, which reports its guessed
+/// origin. A fleet policy with `log` makes the hosts scan the table, and so report it again.
 pub fn check_flows(
     adoption: &Adoption,
     flows: &[&FlowLine],
@@ -65,20 +66,23 @@ pub fn check_flows(
         // A host without its files takes the repeated attachment for the first.
         let has_table_loss =
             |segment: &Segment| outages.has_table_loss(&adoption.host, adoption.sent, segment.received);
-        let has_caused_record = |segment: &Segment| {
-            (get_ports(segment), &segment.host) == (ports, &flow.host)
-                && segment
-                    .reply
-                    .is_none_or(|reply| (reply.verdict, reply.epoch, reply.version) == (0, flow.epoch, flow.version))
+        let may_pass = |segment: &Segment| {
+            get_ports(segment) == ports
                 && (may_adopt(adoption, segment, &history.faults) || has_table_loss(segment))
+                && !is_revoked(adoption, segment, flow.version, history)
         };
         let is_expected = (flow.event.as_str(), flow.direction, flow.verdict.as_str(), flow.reason.as_deref())
             == ("existing", Direction::Egress, "allow", Some("unknown_opener"));
-        let is_first = reported_connections.insert((ports, flow.process));
+        reported_connections.insert((ports, flow.epoch));
         report.counts.flow_records += 1;
         report.counts.existing_flow_records += 1;
-        if !(is_expected && is_first && iter_guest_segments().any(has_caused_record)) {
-            report.add_violation(Promise::FlowLog, adoption.sent, "no adoption has caused this record", flow);
+        if !(is_expected && iter_guest_segments().any(may_pass)) {
+            report.add_violation(
+                Promise::FlowLog,
+                adoption.sent,
+                "this is no adopted connection that its version allows",
+                flow,
+            );
         }
     }
     // Without any record, the agents may have no flow log.
@@ -86,7 +90,7 @@ pub fn check_flows(
         !history.flows.is_empty()
             && must_adopt(adoption, segment, &history.faults)
             && outages.has_only_graceful_restarts(&adoption.host, adoption.sent, segment.received + WRITE_DELAY)
-            && !reported_connections.iter().any(|(ports, _)| *ports == get_ports(segment))
+            && !reported_connections.contains(&(get_ports(segment), adoption.epoch))
     };
     if let Some(segment) = iter_guest_segments().find(lacks_record) {
         let reason = "this adopted connection has no record";

@@ -105,14 +105,19 @@ fn add_record(history: &mut History, edit: fn(&mut FlowLine)) {
 }
 
 #[test]
-fn an_adopted_connection_has_exactly_one_record_of_its_guessed_origin() {
+fn an_adopted_connection_has_a_true_record_of_its_guessed_origin() {
     let assert_records = |expected: &[Promise], doctor| {
         assert_reply(expected, Service::Kept, Some(TIMELY), (2500, "a", FORWARDED, (3, 2)), doctor);
     };
     assert_records(&[], |history| add_record(history, |_| ()));
     assert_records(&[FlowLog], |history| add_record(history, |flow| flow.reason = None));
-    assert_records(&[FlowLog], |history| add_record(history, |flow| flow.version = 4));
-    assert_records(&[FlowLog], |history| (0..2).for_each(|_| add_record(history, |_| ())));
+    assert_records(&[FlowLog], |history| {
+        add_record(history, |_| ());
+        add_record(history, |flow| flow.source_port = 2);
+    });
+    assert_reply(&[FlowLog], Service::Revoked, Some(TIMELY), (2500, "a", FORWARDED, (3, 2)), |history| {
+        add_record(history, |flow| (flow.destination_port, flow.version) = (Service::Revoked as u16, 20));
+    });
     // The record of another adoption shows that the agents have flow logs.
     assert_records(&[FlowLog], |history| {
         history.adoptions.push(Adoption { vm: create_id("other"), ..history.adoptions[0].clone() });
