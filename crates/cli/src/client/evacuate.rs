@@ -1,14 +1,14 @@
 //! `epochwall host evacuate`.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use epochwall_client::types::{Host, HostFilter, HostState, MigrationRecord, MigrationTarget, Placement, VmFilter};
+use epochwall_client::types::{Change, Host, HostFilter, HostState, MigrationRecord, Placement, VmFilter};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 use futures_util::{StreamExt, stream};
@@ -16,9 +16,9 @@ use serde::Serialize;
 
 use super::Context;
 use super::exit_code::PendingError;
-use super::hook::{DEFAULT_HOOK_TIMEOUT, Hook};
+use super::hook::{DEFAULT_HOOK_TIMEOUT, Hook, raise_descriptor_limit};
 use super::host::{HostSelection, format_host_state, is_reachable, set_cordons};
-use super::migrate_hook::{describe_undecided_migration, migrate_vm, resume_migration, watch_interruption};
+use super::migrate_hook::{MigrationAttempt, VmLocation, describe_undecided_migration, watch_interruption};
 use super::output::{format_count, format_optional, format_quantity, format_table, print_diagnostic};
 use super::progress::Progress;
 
@@ -71,6 +71,20 @@ struct Move {
     /// The epoch that is open on the target.
     epoch: Option<u64>,
     error: Option<String>,
+    #[serde(flatten)]
+    location: VmLocation,
+}
+
+/// The hosts that may receive VMs, each with its number of VMs once the planned moves have ended.
+struct Targets(BTreeSet<(usize, Id)>);
+
+impl Targets {
+    /// Plans a move to the host with the fewest VMs.
+    fn assign_host(&mut self) -> Option<Id> {
+        let (vm_count, host) = self.0.pop_first()?;
+        self.0.insert((vm_count + 1, host.clone()));
+        Some(host)
+    }
 }
 
 #[derive(Serialize)]
@@ -83,12 +97,14 @@ impl EvacuateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
         wait_for_host_states(&context.client).await?;
         let sources = self.fetch_sources(context).await?;
-        let mut moves = self.plan_moves(&context.client, &sources).await?;
+        let (mut moves, targets) = self.plan_moves(&context.client, &sources).await?;
         if !self.dry_run {
+            let descriptor_limit =
+                raise_descriptor_limit(self.concurrency.get().min(moves.len()), self.hook.is_some())?;
             set_cordons(&context.client, &sources, true).await?;
             let hosts = format_quantity(sources.len(), "host");
             print_diagnostic(&format!("cordoned {hosts}; `epochwall host uncordon` reverses that"));
-            self.execute_moves(&context.client, &mut moves).await?;
+            self.execute_moves(&context.client, &mut moves, targets, descriptor_limit).await?;
         }
         let report = Report { failed_count: moves.iter().filter(|moved| moved.error.is_some()).count(), moves };
         context.print(&report, |report| {
@@ -99,11 +115,7 @@ impl EvacuateArgs {
             format_table(["VM", "SOURCE", "TARGET", "RESULT"], rows)
         })?;
         let Report { moves, failed_count } = report;
-        ensure!(
-            failed_count == 0,
-            "{failed_count} of {} VMs did not move, or their move is not confirmed; run the command again to retry",
-            moves.len()
-        );
+        ensure!(failed_count == 0, describe_failures(&moves));
         if self.dry_run {
             return Ok(());
         }
@@ -115,13 +127,24 @@ impl EvacuateArgs {
     }
 
     /// After a signal, no further move or hook starts. A move whose hook has started finishes, because its VM may move.
-    async fn execute_moves(&self, client: &Client, moves: &mut [Move]) -> Result<()> {
+    async fn execute_moves(
+        &self,
+        client: &Client,
+        moves: &mut [Move],
+        targets: Targets,
+        descriptor_limit: Option<u64>,
+    ) -> Result<()> {
         let (total_count, mut progress) = (moves.len(), Progress::new());
         let interruption = &watch_interruption()?;
-        let hook = self.hook.as_deref().map(|program| Hook { program, timeout: self.hook_timeout, interruption });
+        let (timeout, targets) = (self.hook_timeout, &RefCell::new(targets));
+        let hook = self.hook.as_deref().map(|program| Hook { program, timeout, interruption, descriptor_limit });
         let pending =
             moves.iter_mut().filter(|planned| planned.error.is_none()).take_while(|_| !*interruption.borrow());
-        let executions = stream::iter(pending).map(|planned| self.execute_move(client, planned, hook));
+        let executions =
+            stream::iter(pending).map(async |planned| match self.execute_move(client, planned, targets, hook).await {
+                Ok(change) => planned.epoch = change.epoch,
+                Err(error) => planned.error = Some(format!("{error:#}")),
+            });
         let completions = executions.buffer_unordered(self.concurrency.get()).enumerate();
         completions
             .for_each(|(index, ())| {
@@ -136,7 +159,7 @@ impl EvacuateArgs {
         Ok(())
     }
 
-    async fn plan_moves(&self, client: &Client, sources: &[Host]) -> Result<Vec<Move>> {
+    async fn plan_moves(&self, client: &Client, sources: &[Host]) -> Result<(Vec<Move>, Targets)> {
         let hosts = client.list_all_hosts(&HostFilter::default()).await?;
         for id in &self.to {
             let host = hosts.iter().find(|host| host.id == *id).with_context(|| format!("host {id} does not exist"))?;
@@ -152,7 +175,7 @@ impl EvacuateArgs {
         let (live, unknown): (Vec<_>, _) =
             hosts.iter().filter(is_target).partition(|host| host.state == HostState::Live);
         let targets = if live.is_empty() { unknown } else { live };
-        let mut targets: BinaryHeap<_> = targets.into_iter().map(|host| Reverse((host.vm_count, &host.id))).collect();
+        let mut targets = Targets(targets.into_iter().map(|host| (host.vm_count, host.id.clone())).collect());
 
         let mut ranked_moves = Vec::new();
         for source in sources {
@@ -184,21 +207,21 @@ impl EvacuateArgs {
                         (migration.target.clone(), step, self.find_blocking_reason(&vm.id, migration, sources))
                     }
                     None => {
-                        let mut least_loaded = targets.peek_mut().context(
+                        let target = targets.assign_host().context(
                             "nothing was changed: every live host outside the sources is cordoned, or there is none",
                         )?;
-                        let Reverse((vm_count, target)) = &mut *least_loaded;
-                        *vm_count += 1;
-                        ((*target).clone(), Step::Start { latest_epoch: vm.latest_epoch }, None)
+                        (target, Step::Start { latest_epoch: vm.latest_epoch }, None)
                     }
                 };
-                ranked_moves
-                    .push((rank, Move { vm: vm.id, source: source.id.clone(), target, step, epoch: None, error }));
+                let is_on_source = matches!(step, Step::Start { .. }) && is_reachable(source);
+                let location = VmLocation::on_host(is_on_source.then_some(&source.id));
+                let (vm, source) = (vm.id, source.id.clone());
+                ranked_moves.push((rank, Move { vm, source, target, step, epoch: None, error, location }));
             }
         }
         // Interleaving the sources spreads the concurrent migrations over their network links.
         ranked_moves.sort_by_key(|&(rank, _)| rank);
-        Ok(ranked_moves.into_iter().map(|(_, planned)| planned).collect())
+        Ok((ranked_moves.into_iter().map(|(_, planned)| planned).collect(), targets))
     }
 
     /// Returns why the undecided `migration` of `vm` is not continued.
@@ -210,23 +233,32 @@ impl EvacuateArgs {
         (self.cold || !is_permitted).then(|| describe_undecided_migration(vm, target, *epoch))
     }
 
-    async fn execute_move(&self, client: &Client, planned: &mut Move, hook: Option<Hook<'_>>) {
-        let Move { vm, target, .. } = &*planned;
-        let options = &WriteOptions::default();
-        let result = match planned.step {
+    async fn execute_move(
+        &self,
+        client: &Client,
+        planned: &mut Move,
+        targets: &RefCell<Targets>,
+        hook: Option<Hook<'_>>,
+    ) -> Result<Change> {
+        let Move { ref vm, ref mut target, step, ref mut location, .. } = *planned;
+        if let Step::Start { .. } = step {
+            *target = replace_unavailable_target(client, target.clone(), targets).await?;
+        }
+        let source = std::mem::take(location).guest_host;
+        let hook = match hook {
+            Some(hook) => Some(hook.acquire_lock(vm).await?),
+            None => None,
+        };
+        let attempt = MigrationAttempt { client, vm, target, hook, location };
+        match step {
             Step::Start { latest_epoch } if self.cold => {
                 let placement = Placement { host: target.clone(), expected_epoch: Some(latest_epoch) };
-                client.place_vm(vm, &placement, options).await.map_err(anyhow::Error::from)
+                let change = client.place_vm(vm, &placement, &WriteOptions::default()).await?;
+                attempt.location.gate_host = Some(target.clone());
+                Ok(change)
             }
-            Step::Start { latest_epoch } => {
-                let body = MigrationTarget { target: target.clone(), expected_epoch: Some(latest_epoch) };
-                migrate_vm(client, vm, &body, hook).await
-            }
-            Step::Resume { epoch, is_open } => resume_migration(client, vm, (target, epoch), is_open, hook).await,
-        };
-        match result {
-            Ok(change) => planned.epoch = change.epoch,
-            Err(error) => planned.error = Some(format!("{error:#}")),
+            Step::Start { latest_epoch } => attempt.start_migration(source.as_ref(), Some(latest_epoch)).await,
+            Step::Resume { epoch, is_open } => attempt.resume_migration(epoch, is_open).await,
         }
     }
 
@@ -248,6 +280,38 @@ impl EvacuateArgs {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Returns `target`, or another of `targets` if that host has failed or was cordoned since the plan. A staging there would
+/// occupy one of the concurrent migrations until its timeout.
+async fn replace_unavailable_target(client: &Client, mut target: Id, targets: &RefCell<Targets>) -> Result<Id> {
+    loop {
+        let host = client.get_host(&target).await?;
+        if is_reachable(&host) && !host.is_cordoned {
+            return Ok(target);
+        }
+        let mut targets = targets.borrow_mut();
+        targets.0.retain(|(_, id)| *id != target);
+        let state = if host.is_cordoned { "cordoned".to_owned() } else { format_host_state(host.state) };
+        target =
+            targets.assign_host().with_context(|| format!("host {target} is {state}, and no other target is left"))?;
+    }
+}
+
+fn describe_failures(moves: &[Move]) -> String {
+    let failures = Vec::from_iter(moves.iter().filter(|moved| moved.error.is_some()));
+    let mut description = format!(
+        "{} of {} VMs did not move, or their move is not confirmed; run the command again to retry",
+        failures.len(),
+        moves.len()
+    );
+    let vms =
+        Vec::from_iter(failures.iter().filter(|moved| moved.location.lacks_gate()).map(|moved| moved.vm.as_str()));
+    if !vms.is_empty() {
+        description +=
+            &format!("\nthese guests have moved, and may have no network until their cutover: {}", vms.join(", "));
+    }
+    description
 }
 
 /// Just after an election, a dead host that still has its route cannot be told from a live one.

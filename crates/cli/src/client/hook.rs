@@ -2,7 +2,7 @@
 //!
 //! A watchdog process ends the hook at its timeout, or when the command has exited. So both hold while the command is
 //! stopped or after it was killed. The watchdog's standard input is a pipe that carries the hook's process id, and that
-//! closes with the command. Its standard output is the lock that keeps a repeat's hook waiting.
+//! closes with the command. Its standard output is the lock that keeps a repeat waiting.
 
 use std::ffi::OsString;
 use std::hash::{BuildHasher as _, BuildHasherDefault, DefaultHasher};
@@ -18,16 +18,19 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, anyhow, ensure};
 use epochwall_policy::Id;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, kill_process_group, pidfd_open, setsid};
+use rustix::process::{
+    Pid, PidfdFlags, Resource, Rlimit, Signal, getrlimit, kill_process_group, pidfd_open, setrlimit, setsid,
+};
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 
+use super::exit_code::RefusalError;
 use super::output::print_diagnostic;
 
 pub const DEFAULT_HOOK_TIMEOUT: &str = "2h";
 /// How long a hook may take to exit after SIGTERM, before it gets SIGKILL.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a hook waits for its predecessor, which may just have got SIGTERM.
+/// How long a command waits for an earlier one, whose hook may just have got SIGTERM.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(70);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The `argv[0]` with which this program starts a hook, and that of its watchdog.
@@ -38,30 +41,68 @@ const LAUNCH_FAILURE_EXIT_CODE: i32 = 127;
 /// The watchdog has ended the hook. The code is that of `timeout(1)`.
 const TIMEOUT_EXIT_CODE: i32 = 124;
 
+/// Gives the launcher the soft limit on open files with which the command was started.
+const DESCRIPTOR_LIMIT_VARIABLE: &str = "EPOCHWALL_HOOK_DESCRIPTOR_LIMIT";
+/// The lock, the watchdog's pipe, and a pidfd for each of the two processes.
+const DESCRIPTORS_PER_HOOK: u64 = 4;
+/// For the runtime, and for the start of one process.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
+
+/// Raises the soft limit on open files for `migration_count` concurrent migrations, and returns the previous one.
+pub fn raise_descriptor_limit(migration_count: usize, has_hook: bool) -> Result<Option<u64>> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    // Each migration also has a connection to the API.
+    let required_count =
+        migration_count as u64 * (1 + u64::from(has_hook) * DESCRIPTORS_PER_HOOK) + RESERVED_DESCRIPTOR_COUNT;
+    if let Some(limit) = maximum.filter(|&limit| limit < required_count) {
+        anyhow::bail!(RefusalError(format!(
+            "{migration_count} concurrent migrations need {required_count} open files, and the hard limit is {limit}; \
+             lower --concurrency, or raise that limit"
+        )));
+    }
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit on open files")?;
+    Ok(current)
+}
+
 #[derive(Clone, Copy)]
 pub struct Hook<'a> {
     pub program: &'a Path,
     pub timeout: Duration,
     /// The program does not start once this is true.
     pub interruption: &'a watch::Receiver<bool>,
+    /// The program's soft limit on open files, if it differs from this process's.
+    pub descriptor_limit: Option<u64>,
+}
+
+/// A hook that no other command on this machine runs for one VM. Its holder reads the migration's state after it has got
+/// the lock, and keeps the lock until its cutover or abort has returned.
+pub struct LockedHook<'a> {
+    hook: Hook<'a>,
+    lock: OwnedFd,
 }
 
 pub enum HookError {
     /// The hook did not start, or has said with its exit code that the VM did not move.
     Failed(anyhow::Error),
-    /// The hook was ended, or an earlier one still runs. Either may have moved the VM.
+    /// The hook was ended, and may have moved the VM.
     Interrupted(anyhow::Error),
 }
 
-impl Hook<'_> {
+impl LockedHook<'_> {
+    pub async fn run_program(&self, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {
+        self.hook.run_program(&self.lock, vm, target, epoch).await
+    }
+}
+
+impl<'a> Hook<'a> {
     /// Runs `program VM TARGET EPOCH`, with its output on standard error so that `--json` output stays parsable.
-    pub async fn run_program(self, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {
+    async fn run_program(self, lock: &OwnedFd, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {
         let name = self.program.display();
-        let lock = self.acquire_lock(vm).await.map_err(HookError::Interrupted)?;
         if *self.interruption.borrow() {
             return Err(HookError::Failed(anyhow!("hook {name} was not started, because the command was interrupted")));
         }
-        let processes = self.spawn_processes(&lock, [vm.as_str(), target.as_str(), &epoch.to_string()]);
+        let processes = self.spawn_processes(lock, [vm.as_str(), target.as_str(), &epoch.to_string()]);
         let (mut watchdog, mut child, _pipe) =
             processes.with_context(|| format!("cannot run hook {name}")).map_err(HookError::Failed)?;
         // The hook is reaped last, so that its id cannot be reused for another group.
@@ -94,17 +135,22 @@ impl Hook<'_> {
         }
     }
 
-    /// Waits until this program no longer runs for `vm` on this machine. The lock is an abstract socket, which needs no
-    /// directory and ends with its last holder.
-    async fn acquire_lock(self, vm: &Id) -> Result<OwnedFd> {
+    /// Waits until no command on this machine migrates `vm` with this program. The lock is an abstract socket, which needs
+    /// no directory and ends with its last holder.
+    pub async fn acquire_lock(self, vm: &Id) -> Result<LockedHook<'a>> {
         let program = self.program.canonicalize().unwrap_or_else(|_| self.program.to_owned());
         let key = BuildHasherDefault::<DefaultHasher>::new().hash_one((program, vm.as_str()));
         let address = SocketAddr::from_abstract_name(format!("epochwall-hook-{key:016x}"))?;
-        let deadline = Instant::now() + LOCK_TIMEOUT;
+        let (deadline, mut is_waiting) = (Instant::now() + LOCK_TIMEOUT, false);
         loop {
             match UnixListener::bind_addr(&address) {
                 Err(error) if error.kind() == ErrorKind::AddrInUse => {}
-                result => return Ok(result.context("cannot create the hook's lock")?.into()),
+                result => {
+                    return Ok(LockedHook { hook: self, lock: result.context("cannot create the hook's lock")?.into() });
+                }
+            }
+            if !std::mem::replace(&mut is_waiting, true) {
+                print_diagnostic(&format!("waiting for another command that migrates VM {vm} with the same hook"));
             }
             let may_wait = Instant::now() < deadline && !*self.interruption.borrow();
             ensure!(may_wait, "hook {} of another command still runs for VM {vm}", self.program.display());
@@ -120,6 +166,7 @@ impl Hook<'_> {
         let watchdog = command.stdin(reader).stdout(lock.try_clone()?).spawn()?;
         let mut command = Command::new("/proc/self/exe");
         command.arg0(LAUNCHER_NAME).arg(self.program).args(arguments);
+        command.envs(self.descriptor_limit.map(|limit| (DESCRIPTOR_LIMIT_VARIABLE, limit.to_string())));
         let child = command.stdin(writer.try_clone()?).stdout(io::stderr()).spawn()?;
         Ok((watchdog, child, writer))
     }
@@ -148,7 +195,11 @@ pub fn run_hook_process_if_requested() {
 fn execute_hook(program: &OsString, arguments: std::env::ArgsOs) -> io::Result<std::convert::Infallible> {
     let group_id = setsid()?.as_raw_nonzero().get();
     PipeWriter::from(io::stdin().as_fd().try_clone_to_owned()?).write_all(&group_id.to_ne_bytes())?;
-    Err(std::process::Command::new(program).args(arguments).stdin(Stdio::null()).exec())
+    if let Some(limit) = std::env::var(DESCRIPTOR_LIMIT_VARIABLE).ok().and_then(|text| text.parse().ok()) {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(limit), ..getrlimit(Resource::Nofile) })?;
+    }
+    let mut command = std::process::Command::new(program);
+    Err(command.args(arguments).env_remove(DESCRIPTOR_LIMIT_VARIABLE).stdin(Stdio::null()).exec())
 }
 
 /// Returns the watchdog's exit code once the hook has exited.

@@ -3,16 +3,16 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use clap::{ArgGroup, Args};
-use epochwall_client::types::{Change, MigrationDecision, MigrationRecord, MigrationTarget};
+use epochwall_client::types::{Change, MigrationDecision, MigrationRecord, Vm};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
 
 use super::Context;
-use super::exit_code::RefusalError;
+use super::exit_code::{RefusalError, UnknownStateError};
 use super::hook::{DEFAULT_HOOK_TIMEOUT, Hook};
-use super::migrate_hook::{migrate_vm, resume_migration, watch_interruption};
+use super::migrate_hook::{MigrationAttempt, VmLocation, watch_interruption};
 use super::migrate_qemu::QemuArgs;
 use super::output::format_optional;
 
@@ -70,8 +70,9 @@ impl MigrateArgs {
                     interruption = Some(watch_interruption()?);
                 }
                 let hook = self.hook.as_deref().zip(interruption.as_ref());
+                let timeout = self.hook_timeout;
                 let hook =
-                    hook.map(|(program, interruption)| Hook { program, timeout: self.hook_timeout, interruption });
+                    hook.map(|(program, interruption)| Hook { program, timeout, interruption, descriptor_limit: None });
                 let must_have_no_port = hook.is_none() && !self.firewall_only;
                 (migrate_or_resume(client, vm, target, hook, must_have_no_port).await?, format!("open on {target}"))
             }
@@ -103,32 +104,47 @@ async fn migrate_or_resume(
     hook: Option<Hook<'_>>,
     must_have_no_port: bool,
 ) -> Result<Change> {
+    let hook = match hook {
+        Some(hook) => Some(hook.acquire_lock(vm).await?),
+        None => None,
+    };
     let record = client.get_vm(vm).await?;
-    let has_checked_ports = must_have_no_port && record.host.as_ref().is_some_and(|source| source != target);
-    if has_checked_ports {
-        check_no_port(client, vm).await?;
-    }
+    let has_checked_ports = must_have_no_port && check_no_port(client, &record, target).await?;
+    let attempt = MigrationAttempt { client, vm, target, hook, location: &mut VmLocation::default() };
     match record.current_migration.filter(|migration| migration.target == *target) {
         Some(MigrationRecord { epoch, decision: None, .. }) => {
-            resume_migration(client, vm, (target, epoch), record.migration.is_some(), hook).await
+            attempt.resume_migration(epoch, record.migration.is_some()).await
         }
         Some(MigrationRecord { epoch, decision: Some(MigrationDecision::Cutover), .. }) => {
             Ok(client.cut_over_migration(vm, epoch, &WriteOptions::default()).await?)
         }
-        _ => {
-            // The check holds only for the host that has answered.
-            let expected_epoch = has_checked_ports.then_some(record.latest_epoch);
-            migrate_vm(client, vm, &MigrationTarget { target: target.clone(), expected_epoch }, hook).await
-        }
+        // The check holds only for the host that has answered.
+        _ => attempt.start_migration(record.host.as_ref(), has_checked_ports.then_some(record.latest_epoch)).await,
     }
 }
 
-/// Fails unless the host of `vm` confirms that it has no port. A host that does not answer may still run the guest.
-async fn check_no_port(client: &Client, vm: &Id) -> Result<()> {
+/// Fails unless the source of a move to `target` confirms that the VM has no port. A host that does not answer may still run
+/// the guest. Returns false if the move has no source.
+async fn check_no_port(client: &Client, record: &Vm, target: &Id) -> Result<bool> {
     const REMEDY: &str =
         "move the guest too, with --hook or the QEMU options, or add --firewall-only if it does not run there";
-    let ports = client.get_vm_ports(vm).await;
-    let ports = ports.with_context(|| format!("nothing was changed: VM {vm} may have a port on its host; {REMEDY}"))?;
+    let vm = &record.id;
+    match (&record.host, record.get_undecided_migration()) {
+        (Some(host), _) if host != target => {}
+        (None, Some(MigrationRecord { source, .. })) => bail!(UnknownStateError(format!(
+            "nothing was changed: VM {vm} may have a port on {source}, whose agent has lost its session; {REMEDY}"
+        ))),
+        _ => return Ok(false),
+    }
+    let ports = match client.get_vm_ports(vm).await {
+        Ok(ports) => ports,
+        Err(error) => {
+            let description = format!("nothing was changed: VM {vm} may have a port on its host; {REMEDY}");
+            // The source has lost its session since `record` was read.
+            ensure!(error.get_status() != Some(409), UnknownStateError(format!("{description}: {error}")));
+            return Err(anyhow::Error::from(error).context(description));
+        }
+    };
     let host = &ports.host;
     ensure!(
         !ports.has_attached_port(),
@@ -136,5 +152,5 @@ async fn check_no_port(client: &Client, vm: &Id) -> Result<()> {
             "VM {vm} has a port on {host}, and would lose its network if only its firewall moved; {REMEDY}"
         ))
     );
-    Ok(())
+    Ok(true)
 }

@@ -5,10 +5,11 @@ use epochwall_client::types::{Change, MigrationDecision, MigrationTarget};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_hypervisor::{convert_aborted_error, convert_late_error};
 use epochwall_policy::Id;
+use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
-use super::hook::{Hook, HookError};
+use super::hook::{HookError, LockedHook};
 use super::host::{format_host_state, is_reachable};
 use super::output::print_diagnostic;
 
@@ -43,57 +44,128 @@ pub fn describe_undecided_migration(vm: &Id, target: &Id, epoch: u64) -> String 
     )
 }
 
-/// Prepares, runs `hook`, and cuts over. A failure aborts the migration only if the VM is known not to have moved.
-pub async fn migrate_vm(client: &Client, vm: &Id, body: &MigrationTarget, hook: Option<Hook<'_>>) -> Result<Change> {
-    // An abort keeps the gate of a source that has not released the VM open, so there is nothing to wait for.
-    let (target, abort_options) = (&body.target, &WriteOptions::without_waiting());
-    let (epoch, error, abort) = match client.stage_migration(vm, body, &WriteOptions::default()).await {
-        Ok(change) => {
-            let epoch = change.epoch.context("the prepare response has no epoch")?;
-            match run_hook(hook, vm, target, epoch).await {
-                Ok(()) => return cut_over_migration(client, vm, target, epoch).await,
-                Err(HookError::Failed(error)) => {
-                    (epoch, error, client.abort_unreleased_migration(vm, epoch, abort_options).await)
-                }
-                Err(HookError::Interrupted(error)) => {
-                    return Err(error.context(describe_undecided_migration(vm, target, epoch)));
-                }
-            }
-        }
-        Err(error) => match error.get_problem().and_then(|problem| problem.epoch) {
-            Some(epoch) => (epoch, error.into(), client.abort_migration(vm, epoch, abort_options).await),
-            None => return Err(error.into()),
-        },
-    };
-    Err(match abort {
-        Ok(_) => convert_aborted_error(error).context(format!("the migration of {vm} to {target} was aborted")),
-        Err(refusal) => error.context(format!(
-            "the migration of {vm} to {target} at epoch {epoch} was not aborted ({refusal}); repeat this command, or \
-             decide it with `epochwall vm migrate {vm}` and --cutover or --abort"
-        )),
-    })
+/// Where a command has left a VM. `None` is unknown.
+#[derive(Default, Serialize)]
+pub struct VmLocation {
+    /// The host that has the guest. A command without a hook does not know that once it has moved the gate.
+    pub guest_host: Option<Id>,
+    /// The host that is confirmed to have the gate.
+    pub gate_host: Option<Id>,
+    /// The epoch that the command has staged or continued.
+    pub staged_epoch: Option<u64>,
 }
 
-/// Continues a migration that an earlier command has left undecided. That command's hook may have moved the VM, so a
-/// failure aborts nothing. `is_open` is false after a recovery of the source, which has revoked the staged `epoch`.
-pub async fn resume_migration(
-    client: &Client,
-    vm: &Id,
-    (target, epoch): (&Id, u64),
-    is_open: bool,
-    hook: Option<Hook<'_>>,
-) -> Result<Change> {
-    let epoch = if is_open { epoch } else { restage_migration(client, vm, target, epoch).await? };
-    let describe_migration = || describe_undecided_migration(vm, target, epoch);
-    client.wait_for_staging(vm, target, epoch).await.with_context(describe_migration)?;
-    // That also succeeds for a staging that was complete before its abort, or before a recovery of its source.
-    let record = client.get_vm(vm).await.with_context(describe_migration)?;
-    let is_staged = record.migration.is_some_and(|migration| migration.epoch == epoch);
-    let is_cut_over = record.epoch == epoch;
-    ensure!(is_staged || is_cut_over, "epoch {epoch} of VM {vm} is no longer staged; repeat this command");
-    match run_hook(hook, vm, target, epoch).await {
-        Ok(()) => cut_over_migration(client, vm, target, epoch).await,
-        Err(HookError::Failed(error) | HookError::Interrupted(error)) => Err(error.context(describe_migration())),
+impl VmLocation {
+    pub fn on_host(host: Option<&Id>) -> Self {
+        Self { guest_host: host.cloned(), gate_host: host.cloned(), staged_epoch: None }
+    }
+
+    /// Returns whether the guest's host is known, and is not confirmed to have the gate.
+    pub fn lacks_gate(&self) -> bool {
+        self.guest_host.is_some() && self.guest_host != self.gate_host
+    }
+}
+
+/// One command's attempt to move `vm` to `target`.
+pub struct MigrationAttempt<'a> {
+    pub client: &'a Client,
+    pub vm: &'a Id,
+    pub target: &'a Id,
+    pub hook: Option<LockedHook<'a>>,
+    /// Holds after each step, whether or not the attempt succeeds.
+    pub location: &'a mut VmLocation,
+}
+
+impl MigrationAttempt<'_> {
+    /// Prepares, runs the hook, and cuts over. A failure aborts the migration only if the VM is known not to have moved.
+    pub async fn start_migration(mut self, source: Option<&Id>, expected_epoch: Option<u64>) -> Result<Change> {
+        let Self { client, vm, target, .. } = self;
+        // An abort keeps the gate of a source that has not released the VM open, so there is nothing to wait for.
+        let abort_options = &WriteOptions::without_waiting();
+        let body = &MigrationTarget { target: target.clone(), expected_epoch };
+        let (epoch, error, abort) = match client.stage_migration(vm, body, &WriteOptions::default()).await {
+            Ok(change) => {
+                let epoch = change.epoch.context("the prepare response has no epoch")?;
+                self.location.staged_epoch = Some(epoch);
+                if self.hook.is_some() {
+                    self.check_staging(epoch).await?;
+                }
+                match self.run_hook(epoch).await {
+                    Ok(()) => return self.cut_over_migration(epoch).await,
+                    Err(HookError::Failed(error)) => {
+                        (epoch, error, client.abort_unreleased_migration(vm, epoch, abort_options).await)
+                    }
+                    Err(HookError::Interrupted(error)) => {
+                        return Err(error.context(describe_undecided_migration(vm, target, epoch)));
+                    }
+                }
+            }
+            Err(error) => match error.get_problem().and_then(|problem| problem.epoch) {
+                Some(epoch) => (epoch, error.into(), client.abort_migration(vm, epoch, abort_options).await),
+                None => {
+                    // After a conflict, another command may have moved the VM.
+                    *self.location = VmLocation::on_host(source.filter(|_| error.get_status() != Some(409)));
+                    return Err(error.into());
+                }
+            },
+        };
+        *self.location =
+            VmLocation { staged_epoch: Some(epoch), ..VmLocation::on_host(source.filter(|_| abort.is_ok())) };
+        Err(match abort {
+            Ok(_) => convert_aborted_error(error).context(format!("the migration of {vm} to {target} was aborted")),
+            Err(refusal) => error.context(format!(
+                "the migration of {vm} to {target} at epoch {epoch} was not aborted ({refusal}); repeat this command, or \
+                 decide it with `epochwall vm migrate {vm}` and --cutover or --abort"
+            )),
+        })
+    }
+
+    /// Continues a migration that an earlier command has left undecided. That command's hook may have moved the VM, so a
+    /// failure aborts nothing. `is_open` is false after a recovery of the source, which has revoked the staged `epoch`.
+    pub async fn resume_migration(mut self, epoch: u64, is_open: bool) -> Result<Change> {
+        let Self { client, vm, target, .. } = self;
+        let epoch = if is_open { epoch } else { restage_migration(client, vm, target, epoch).await? };
+        self.location.staged_epoch = Some(epoch);
+        let describe_migration = || describe_undecided_migration(vm, target, epoch);
+        client.wait_for_staging(vm, target, epoch).await.with_context(describe_migration)?;
+        self.check_staging(epoch).await?;
+        match self.run_hook(epoch).await {
+            Ok(()) => self.cut_over_migration(epoch).await,
+            Err(HookError::Failed(error) | HookError::Interrupted(error)) => Err(error.context(describe_migration())),
+        }
+    }
+
+    /// A wait for a staging also succeeds if that was complete before its decision, or before a recovery of its source. So
+    /// this fails unless `epoch` is staged or cut over. After a cutover, it drops the hook, which runs only under a staging.
+    async fn check_staging(&mut self, epoch: u64) -> Result<()> {
+        let Self { client, vm, target, .. } = *self;
+        let record = client.get_vm(vm).await.with_context(|| describe_undecided_migration(vm, target, epoch))?;
+        if record.migration.is_none_or(|migration| migration.epoch != epoch) {
+            ensure!(record.epoch == epoch, "epoch {epoch} of VM {vm} is no longer staged; repeat this command");
+            self.hook = None;
+        }
+        Ok(())
+    }
+
+    async fn run_hook(&mut self, epoch: u64) -> Result<(), HookError> {
+        let Some(hook) = &self.hook else { return Ok(()) };
+        hook.run_program(self.vm, self.target, epoch).await?;
+        self.location.guest_host = Some(self.target.clone());
+        Ok(())
+    }
+
+    async fn cut_over_migration(self, epoch: u64) -> Result<Change> {
+        let Self { client, vm, target, location, .. } = self;
+        let result = cut_over_migration(client, vm, target, epoch).await;
+        location.gate_host = result.is_ok().then(|| target.clone());
+        match result {
+            Err(error) if location.lacks_gate() => Err(error.context(format!(
+                "the hook has moved VM {vm} to {target}, where it may have no network, because the cutover of epoch \
+                 {epoch} is not confirmed; do not abort it: run `epochwall vm migrate {vm} --cutover --epoch {epoch}`, \
+                 or `epochwall vm place` if that epoch was aborted"
+            ))),
+            result => result,
+        }
     }
 }
 
@@ -122,13 +194,6 @@ async fn restage_migration(client: &Client, vm: &Id, target: &Id, epoch: u64) ->
         .with_context(describe_migration)?
         .epoch
         .context("the prepare response has no epoch")
-}
-
-async fn run_hook(hook: Option<Hook<'_>>, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {
-    match hook {
-        Some(hook) => hook.run_program(vm, target, epoch).await,
-        None => Ok(()),
-    }
 }
 
 /// A hook that is the QEMU driver may have aborted `epoch`, and cut over at a later one.

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use rustix::process::{Pid, Signal, kill_process};
@@ -203,4 +203,77 @@ fn shorter_lease_makes_no_running_host_silent() {
     });
     operator.send("PUT /v1/cluster/lease", json!({"duration_ms": 300})).expect(200);
     assert_ne!(operator.get("/v1/hosts/host-0")["state"], "silent");
+}
+
+/// Starts a client command in the cluster's directory, after the shell commands `prefix`.
+fn start_client(cluster: &TestCluster, prefix: &str, arguments: &str) -> Child {
+    let mut command = Command::new("sh");
+    command.current_dir(cluster.get_directory()).env("EPOCHWALL_DIR", ".");
+    command.env("EPOCHWALL_TOKEN", &cluster.get_operator().token);
+    let command = command.arg("-c").arg(format!("{prefix} exec {BINARY} {arguments}"));
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+#[test]
+fn gate_leaves_a_staged_source_without_a_session_only_with_firewall_only() {
+    let cluster = start_cluster("exit 0");
+    let operator = cluster.get_operator();
+    operator.run("vm migrate acme-vm --to host-1 --prepare").expect(0, "staged on host-1");
+    cluster.stop_node("host-0").unwrap();
+    wait_until("the VM has no host", || operator.get("/v1/vms/acme-vm")["host"].is_null());
+    operator.run("vm migrate acme-vm --to host-1").expect(7, "add --firewall-only");
+    assert_eq!(get_migration(&cluster)["decision"], Value::Null);
+}
+
+#[test]
+fn repeat_that_has_waited_for_another_command_runs_no_hook_for_its_aborted_epoch() {
+    let cluster = start_cluster("echo $3 >> epochs; until [ -e exit ]; do sleep 0.02; done; exit 1");
+    let path = |name| cluster.get_directory().join(name);
+    let mut first = start_client(&cluster, "", "vm migrate acme-vm --to host-1 --hook ./hook");
+    wait_until("the hook runs", || path("epochs").exists());
+    let mut repeat = start_client(&cluster, "", "host evacuate host-0 --to host-1 --hook ./hook");
+    let mut lines = BufReader::new(repeat.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("waiting for another command")));
+    fs::write(path("exit"), "").unwrap();
+    assert_eq!(first.wait().unwrap().code(), Some(1));
+    assert_eq!(repeat.wait().unwrap().code(), Some(1));
+    assert_eq!(get_migration(&cluster)["decision"], "abort");
+    assert_eq!(fs::read_to_string(path("epochs")).unwrap().lines().count(), 1);
+}
+
+#[test]
+fn evacuation_names_a_guest_that_has_moved_without_its_gate() {
+    let cluster = start_cluster(&format!("[ $1 = acme-vm ] && {BINARY} vm migrate $1 --abort"));
+    cluster.create_vm("other", "host-0");
+    let run = cluster.get_operator().run("host evacuate host-0 --to host-1 --hook ./hook --json");
+    run.expect(1, "may have no network until their cutover: acme-vm\n");
+    let report: Value = serde_json::from_str(&run.stdout).unwrap();
+    let hosts = [0, 1].map(|index| ["vm", "guest_host", "gate_host"].map(|field| &report["moves"][index][field]));
+    assert_eq!(json!(hosts), json!([["acme-vm", "host-1", null], ["other-vm", "host-0", "host-0"]]));
+}
+
+#[test]
+fn evacuation_replaces_a_target_that_has_failed_since_its_plan() {
+    let cluster = start_cluster("touch started; until [ -e exit ]; do sleep 0.02; done");
+    cluster.create_vm("other", "host-0");
+    let (operator, path) = (cluster.get_operator(), |name| cluster.get_directory().join(name));
+    let client = start_client(&cluster, "", "host evacuate host-0 --hook ./hook --concurrency 1");
+    wait_until("the first hook runs", || path("started").exists());
+    cluster.kill_node("host-2").unwrap();
+    wait_until("host-2 is not live", || operator.get("/v1/hosts/host-2")["state"] != "live");
+    fs::write(path("exit"), "").unwrap();
+    let output = client.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(operator.get("/v1/vms/other-vm")["host"], "host-1");
+}
+
+#[test]
+fn evacuation_raises_only_its_own_limit_on_open_files_or_is_refused() {
+    let cluster = start_cluster("echo $(ulimit -Sn) $(awk '/open files/ { print $4 }' /proc/$PPID/limits) > limits");
+    let run_evacuation =
+        |limits| start_client(&cluster, limits, "host evacuate host-0 --hook ./hook").wait_with_output().unwrap();
+    assert_eq!(run_evacuation("ulimit -n 64;").status.code(), Some(4));
+    assert_eq!(cluster.get_operator().get("/v1/hosts/host-0")["is_cordoned"], false);
+    assert_eq!(run_evacuation("ulimit -Sn 64; ulimit -Hn 512;").status.code(), Some(0));
+    assert_eq!(fs::read_to_string(cluster.get_directory().join("limits")).unwrap(), "64 512\n");
 }
