@@ -100,6 +100,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Evidence that a VM was not released](release-evidence.md)
 - [When the gate moves in a QEMU migration](qemu-switchover.md)
 - [Following libvirt without a token](libvirt-service.md)
+- [An abort waits for the hypervisor's copy](aborts-wait-for-the-copy.md)
 - [The Neutron driver revokes before it commits](neutron-driver.md)
 - [The Neutron driver follows rows](neutron-driver-follows-rows.md)
 - [The Neutron driver confirms and fences placements](neutron-driver-placements.md)

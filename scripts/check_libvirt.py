@@ -407,11 +407,12 @@ class Scenario:
         self.hold_migration_at_switchover()
         self.source.start_service()
         wait_until(lambda: self.list_open_hosts() == [self.target], "the restarted service has released the gate")
+        check_condition(self.has_migration(), "the migration was decided before the guest's arrival")
         self.target.signal_process("/run/libvirtd.pid", "CONT")
         self.finish_migration(virsh)
         for stream in self.streams:
             stream.take_longest_round_trip_ms()
-        check_condition(self.has_migration(), "the migration was decided without the target's service")
+        wait_until(lambda: not self.has_migration(), "the source's report has decided the migration", TIMEOUT_S)
         self.source.start_service()
 
     def hold_migration_at_switchover(self) -> None:

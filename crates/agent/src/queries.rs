@@ -66,6 +66,10 @@ impl AgentNode {
                 Box::new(move || encode(&gate.and_then(|gate| node.list_rule_hits(gate, after, limit as usize, since))))
             }
             HostQuery::Preview { .. } => unreachable!("a preview has its own permit"),
+            HostQuery::RequestAbort { vm, epoch } => {
+                let can_arrive = core.agent.request_abort(vm, epoch, read_lease_clock());
+                Box::new(move || encode(&Some(can_arrive)))
+            }
             HostQuery::Retired(never) => match never {},
             HostQuery::RevokedSerials(summary) => {
                 let endpoint = self.endpoint.clone();

@@ -31,7 +31,7 @@ use tokio::time::timeout;
 use crate::firewall::Placement::{self, Aborted, OnSource, OnTarget, Staged};
 use crate::firewall::{Firewall, is_nic_in_use};
 use crate::identity::{NicPort, VmNetwork, check_identity};
-use crate::links::LinkSetting;
+use crate::links::{LinkSetting, Links};
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
 use crate::qemu::Qemu;
 use crate::qmp::COMMAND_TIMEOUT;
@@ -113,8 +113,8 @@ impl<F: Firewall> Driver<F> {
             (Running, Deferred | Listening, OnSource | Aborted(_) | Staged(_)) => {
                 self.firewall.check_hosts().await.context("nothing was changed")?;
                 let ports = self.check_processes().await.context("nothing was changed")?;
-                let copy = self.copy_vm(uri, &pair, cancellation).await;
-                self.check_target_ports(copy, &ports).await
+                let copy = self.copy_vm(uri, &pair, ports, cancellation).await;
+                self.check_target_ports(copy).await
             }
             // An earlier run ended before it tagged the source, and its target is gone.
             (Running, Unreachable, Staged(_)) => Err(anyhow!("{pair}")),
@@ -143,11 +143,8 @@ impl<F: Firewall> Driver<F> {
             (Unreachable, Loaded, OnTarget(epoch)) => Ok(epoch),
             (Copying | Finishing | Sent, Listening | Copying | Finishing | Loaded, Staged(epoch) | OnTarget(epoch)) => {
                 self.source.resume_link_sampling(self.options.link_setting).await?;
-                // The first run has checked that the target had each of the source's ports.
-                let mut ports = self.firewall.list_source_ports().await;
-                ports.iter_mut().for_each(|port| port.backend = None);
                 let copy = self.wait_for_copy(epoch, cancellation).await.map(|()| epoch);
-                if *placement == Staged(epoch) { self.check_target_ports(copy, &ports).await } else { copy }
+                if *placement == Staged(epoch) { self.check_target_ports(copy).await } else { copy }
             }
             _ => Err(anyhow!("{pair}")),
         };
@@ -157,13 +154,18 @@ impl<F: Firewall> Driver<F> {
             Err(error) => return Err(self.roll_back_after_error(error, false).await),
         };
         let run_state = self.require_run_state(epoch)?;
-        if let Err(error) = self.prepare_target(epoch).await {
+        let links = match self.prepare_target(epoch).await {
+            Ok(links) => links,
+            Err(error) => return Err(self.roll_back_after_error(error, true).await),
+        };
+        self.correct_link_samples(&links).await.context("both copies stay paused")?;
+        if let Err(error) = self.raise_links(&links).await {
             return Err(self.roll_back_after_error(error, true).await);
         }
         if self.source.quit_process().await.is_err() {
             self.firewall.cut_over(epoch).await.context("the source QEMU did not confirm quit; repeat this command")?;
         }
-        self.target.notes = Notes::default();
+        self.target.notes.run_state = None;
         if run_state == RunState::Paused {
             return self.finish_migration(epoch, None).await;
         }
@@ -229,10 +231,22 @@ impl<F: Firewall> Driver<F> {
         Ok(target_nics)
     }
 
-    /// Passes the epoch of a finished `copy` on, unless the target has lost a port meanwhile.
-    async fn check_target_ports(&self, copy: Result<u64>, ports: &[NicPort]) -> Result<u64> {
+    /// Passes the epoch of a finished `copy` on, if the target's agent confirms that its ports still work.
+    async fn check_target_ports(&self, copy: Result<u64>) -> Result<u64> {
         let epoch = copy?;
-        self.firewall.find_dead_target_port(ports).await.map_or(Ok(epoch), |description| Err(anyhow!(description)))
+        self.find_dead_target_port().await?.map_or(Ok(epoch), |description| Err(anyhow!(description)))
+    }
+
+    async fn find_dead_target_port(&self) -> Result<Option<String>> {
+        let ports = match self.target.notes.ports.clone() {
+            Some(ports) => ports,
+            // Release 0.4 has started this copy. It has checked that the target had a port for each of the source's.
+            None => {
+                let ports = self.firewall.list_source_ports().await?;
+                ports.into_iter().map(|port| NicPort { backend: None, ..port }).collect()
+            }
+        };
+        self.firewall.find_dead_target_port(&ports).await
     }
 
     pub(crate) fn create_tag(&self, epoch: u64, role: Role) -> Tag {
@@ -240,14 +254,20 @@ impl<F: Firewall> Driver<F> {
     }
 
     /// Stages the target and copies the VM. Returns the staged epoch.
-    async fn copy_vm(&mut self, uri: &str, pair: &Pair, cancellation: impl Future<Output = ()>) -> Result<u64> {
+    async fn copy_vm(
+        &mut self,
+        uri: &str,
+        pair: &Pair,
+        ports: Vec<NicPort>,
+        cancellation: impl Future<Output = ()>,
+    ) -> Result<u64> {
         // Another target may hold an earlier copy with this epoch, which the epoch's cutover must not let run.
         if let (Staged(epoch), true) = (pair.placement, pair.is_source_tagged) {
             self.firewall.abort_migration(epoch).await?;
         }
         // Staging is not cancelled, because an abandoned request could commit after the rollback.
         let epoch = self.firewall.stage_target().await?;
-        self.target.notes = Notes::default();
+        self.target.notes = Notes { ports: Some(ports), ..Notes::default() };
         self.target.write_tag(&self.create_tag(epoch, Role::Target)).await?;
         self.target.disable_autostart().await?;
         if pair.target == Deferred {
@@ -282,16 +302,29 @@ impl<F: Firewall> Driver<F> {
         Ok(())
     }
 
-    /// Opens the target's gate, and gives its links the source's states. Without the source, they stay as they migrated.
-    async fn prepare_target(&mut self, epoch: u64) -> Result<()> {
+    /// Opens the target's gate, and returns the source's links. Without the source, the target's stay as they migrated.
+    async fn prepare_target(&mut self, epoch: u64) -> Result<Links> {
         let Self { firewall, source, target, .. } = self;
         let read_links = async { Ok(source.read_links().await.unwrap_or_default()) };
         let ((), links) = tokio::try_join!(Self::open_target(firewall, target, epoch), read_links)?;
-        for netdev in links.list_enabled(&source.notes.disabled_links) {
-            target.raise_link(netdev).await?;
+        Ok(links)
+    }
+
+    /// An agent that has ended knows no detachment, and leaves the last samples as they are.
+    async fn correct_link_samples(&mut self, links: &Links) -> Result<()> {
+        if links.list_disconnected().is_disjoint(&self.source.notes.sampled_links) {
+            return Ok(());
+        }
+        let detachments = self.firewall.list_source_detachments().await.unwrap_or_default();
+        self.source.notes.record_detachments(links, &detachments, self.options.link_setting)
+    }
+
+    async fn raise_links(&mut self, links: &Links) -> Result<()> {
+        for netdev in links.list_enabled(&self.source.notes.disabled_links) {
+            self.target.raise_link(netdev).await?;
         }
         // The source has the only other copy, and is quit next.
-        check_loaded(target.read_state().await?)
+        check_loaded(self.target.read_state().await?)
     }
 
     /// Moves the gate while both copies are paused. The store takes part only if the direct handoff fails or is slow.
@@ -335,6 +368,12 @@ impl<F: Firewall> Driver<F> {
         let links = self.target.read_links().await;
         let links =
             links.context("the VM has moved, but the target QEMU did not report its links; repeat this command")?;
+        // No rollback was possible since the last check, or since the start of this repeat.
+        if self.target.notes.ports.is_some() {
+            let dead_port = self.find_dead_target_port().await.and_then(|port| port.map_or(Ok(()), |port| bail!(port)));
+            dead_port
+                .context("the VM and its gate have moved, but its network is not confirmed; repeat this command")?;
+        }
         Ok(MigrationReport { epoch: open_epoch, switchover_us, is_paused, down_links: links.list_down() })
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use epochwall_client::local::{AgentClient, GateStatus, GrantState, Port};
+use epochwall_client::local::{AgentClient, Detachment, GateStatus, GrantState, Port};
 use epochwall_client::types::{
     Change, ChangeState, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm,
 };
@@ -14,8 +14,11 @@ use crate::identity::{Backend, NicPort, VmNetwork};
 
 /// How long a possibly paused VM waits for the store before the target agent's view is used.
 const STORE_READ_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a possibly paused VM waits for the list of the target's ports.
-const PORT_LIST_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a possibly paused VM waits for the list of its ports on a host.
+const PORT_LIST_TIMEOUT: Duration = Duration::from_secs(3);
+const PORT_LIST_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a paused VM waits for the state of its gate on the target.
+const GATE_READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// Linux can take a second to report the carrier of a new link.
 const CARRIER_DELAY: Duration = Duration::from_millis(1500);
 /// How long the target's gate may take to open after the source's release.
@@ -52,11 +55,13 @@ pub trait Firewall {
     /// Refuses agents of the wrong hosts, and a target on which the VM would have no network.
     fn check_hosts(&self) -> impl Future<Output = Result<()>>;
     fn read_network(&self) -> impl Future<Output = Result<VmNetwork>>;
-    /// Returns the VM's ports. There are none unless the source's agent answers promptly, since the guest may be paused.
-    fn list_source_ports(&self) -> impl Future<Output = Vec<NicPort>>;
+    /// Returns the VM's ports. Fails unless the source's agent answers promptly, since the guest may be paused.
+    fn list_source_ports(&self) -> impl Future<Output = Result<Vec<NicPort>>>;
+    /// Returns `None` unless the source's agent answers promptly.
+    fn list_source_detachments(&self) -> impl Future<Output = Option<Vec<Detachment>>>;
     /// Describes a port of the VM that the target's agent reports as disconnected, or one of `expected` that it lacks.
-    /// Only the NICs of `expected` count, unless it is empty.
-    fn find_dead_target_port(&self, expected: &[NicPort]) -> impl Future<Output = Option<String>>;
+    /// Only the NICs of `expected` count, unless it is empty. Fails unless that agent answers promptly.
+    fn find_dead_target_port(&self, expected: &[NicPort]) -> impl Future<Output = Result<Option<String>>>;
     /// Fails unless the source's gate is open.
     fn check_source_agent(&self) -> impl Future<Output = Result<()>>;
     /// Fails unless the target's agent is known to run.
@@ -122,8 +127,22 @@ impl ClusterFirewall {
     }
 }
 
-async fn list_ports_promptly(agent: &AgentClient) -> Option<Vec<Port>> {
-    tokio::time::timeout(PORT_LIST_TIMEOUT, agent.list_ports()).await.ok()?.ok()
+/// Tries again until [`PORT_LIST_TIMEOUT`], because an agent that is being replaced closes its connections.
+async fn list_ports_promptly(side: &str, agent: &AgentClient, vm: &Id) -> Result<Vec<Port>> {
+    let mut reason = "no answer".to_owned();
+    let attempts = async {
+        loop {
+            match agent.list_vm_ports(vm).await {
+                Ok(ports) => return ports,
+                Err(error) => reason = error.to_string(),
+            }
+            tokio::time::sleep(PORT_LIST_RETRY_INTERVAL).await;
+        }
+    };
+    let ports = tokio::time::timeout(PORT_LIST_TIMEOUT, attempts).await.ok();
+    ports.with_context(|| {
+        format!("the {side} agent has not listed the ports of VM {vm} within {PORT_LIST_TIMEOUT:?} ({reason})")
+    })
 }
 
 fn get_backend(port: &Port) -> Option<Backend> {
@@ -150,7 +169,7 @@ impl Firewall for ClusterFirewall {
         );
         let host = self.target_agent.get_status().await?.host;
         ensure!(host == *expected_host, "the target agent is that of {host}, not of {expected_host}");
-        if self.find_dead_target_port(&[]).await.is_some() {
+        if self.find_dead_target_port(&[]).await?.is_some() {
             tokio::time::sleep(CARRIER_DELAY).await;
         }
         let target_ports = self.target_agent.list_ports().await?;
@@ -191,17 +210,21 @@ impl Firewall for ClusterFirewall {
         })
     }
 
-    async fn list_source_ports(&self) -> Vec<NicPort> {
-        list_nic_ports(&self.vm, &list_ports_promptly(&self.source_agent).await.unwrap_or_default())
+    async fn list_source_ports(&self) -> Result<Vec<NicPort>> {
+        Ok(list_nic_ports(&self.vm, &list_ports_promptly("source", &self.source_agent, &self.vm).await?))
     }
 
-    async fn find_dead_target_port(&self, expected: &[NicPort]) -> Option<String> {
-        let mut ports = list_ports_promptly(&self.target_agent).await?;
-        ports.retain(|port| port.vm == self.vm && is_nic_in_use(port.nic.as_ref(), expected));
+    async fn list_source_detachments(&self) -> Option<Vec<Detachment>> {
+        tokio::time::timeout(PORT_LIST_TIMEOUT, self.source_agent.list_detachments(&self.vm)).await.ok()?.ok()
+    }
+
+    async fn find_dead_target_port(&self, expected: &[NicPort]) -> Result<Option<String>> {
+        let mut ports = list_ports_promptly("target", &self.target_agent, &self.vm).await?;
+        ports.retain(|port| is_nic_in_use(port.nic.as_ref(), expected));
         let actual = list_nic_ports(&self.vm, &ports);
         let detachment = expected.iter().any(|port| !port.is_among(&actual)).then(|| "it was detached".to_owned());
-        let reason = ports.into_iter().flat_map(|port| port.disconnections).chain(detachment).next()?;
-        Some(format!("the port of VM {} on {} is disconnected ({reason})", self.vm, self.target))
+        let reason = ports.into_iter().flat_map(|port| port.disconnections).chain(detachment).next();
+        Ok(reason.map(|reason| format!("the port of VM {} on {} is disconnected ({reason})", self.vm, self.target)))
     }
 
     async fn check_source_agent(&self) -> Result<()> {
@@ -286,7 +309,7 @@ impl Firewall for ClusterFirewall {
     }
 
     async fn is_cutover_blocked(&self) -> bool {
-        let gate = tokio::time::timeout(PORT_LIST_TIMEOUT, self.target_agent.get_gate(&self.vm)).await;
+        let gate = tokio::time::timeout(GATE_READ_TIMEOUT, self.target_agent.get_gate(&self.vm)).await;
         // A pending target that has a lease is healthy, and waits for the fence of its source.
         if matches!(gate, Ok(Ok(GateStatus { grant: GrantState::Pending, .. })))
             && self.target_agent.get_status().await.is_ok_and(|status| status.lease_remaining_ms > 0)
@@ -354,11 +377,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("agent.sock");
         let _listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
-        let agent = AgentClient::new(path);
+        let (agent, vm) = (AgentClient::new(path), "web".parse().unwrap());
         tokio::select! {
             biased;
             _ = agent.list_ports() => panic!("a request without PORT_LIST_TIMEOUT ended first"),
-            ports = list_ports_promptly(&agent) => assert!(ports.is_none()),
+            ports = list_ports_promptly("target", &agent, &vm) => assert!(ports.is_err()),
         }
     }
 }

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use epochwall_policy::{Id, MacAddress};
+use serde::{Deserialize, Serialize};
 
 /// What connects a NIC to a port.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Backend {
     Tap(String),
     VhostUser(PathBuf),
@@ -39,7 +41,7 @@ pub struct VmNetwork {
 }
 
 /// The port of one of the VM's NICs.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NicPort {
     /// `None` for the primary NIC.
     pub nic: Option<Id>,

@@ -3,14 +3,17 @@
 //! QEMU lowers such a link when its back end disconnects, and raises it when one connects. The link's state migrates, so
 //! a disconnection on the source would last forever on the target. The source keeps following its back end after the
 //! copy, so its present state shows what the target's must be. A disconnection overwrites the owner's setting, and
-//! `set_link` has no event, so the driver samples the links during the copy.
+//! `set_link` has no event, so the driver samples the links during the copy. The agent knows of one that precedes a
+//! detachment, because QEMU stops the queues of a link that is down.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use anyhow::Context as _;
+use epochwall_client::local::Detachment;
 use serde_json::json;
 
-use crate::qemu::{Qemu, Result, find_chardev_filename, parse_vhost_user_line};
+use crate::qemu::{Qemu, Result, find_chardev_filename, find_chardev_path, parse_vhost_user_line};
 use crate::qmp::QmpError;
 use crate::tag::Notes;
 
@@ -25,12 +28,13 @@ pub enum LinkSetting {
     Down,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 enum LinkState {
     Up,
     /// The back end is connected, and the link is down.
     Down,
-    Disconnected,
+    /// With the path of the back end's socket, if QEMU knows it.
+    Disconnected(Option<PathBuf>),
 }
 
 /// The state of each link by its netdev's id. It lacks a NIC whose configuration is not mapped as that of a PCI device.
@@ -40,18 +44,22 @@ pub struct Links(BTreeMap<String, LinkState>);
 impl Links {
     /// On a source, only the guest's owner can have lowered these.
     pub fn list_down(&self) -> BTreeSet<String> {
-        self.list_netdevs(LinkState::Down)
+        self.list_netdevs(|state| *state == LinkState::Down)
     }
 
-    fn list_netdevs(&self, expected: LinkState) -> BTreeSet<String> {
-        self.0.iter().filter(|(_, state)| **state == expected).map(|(netdev, _)| netdev.clone()).collect()
+    pub fn list_disconnected(&self) -> BTreeSet<String> {
+        self.list_netdevs(|state| matches!(state, LinkState::Disconnected(_)))
+    }
+
+    fn list_netdevs(&self, is_selected: impl Fn(&LinkState) -> bool) -> BTreeSet<String> {
+        self.0.iter().filter(|(_, state)| is_selected(state)).map(|(netdev, _)| netdev.clone()).collect()
     }
 
     /// Returns the links of this source that must be up on its target. `disabled` were down before their disconnection.
     pub fn list_enabled<'a>(&'a self, disabled: &'a BTreeSet<String>) -> impl Iterator<Item = &'a str> {
         self.0.iter().filter_map(|(netdev, state)| match state {
             LinkState::Up => Some(netdev.as_str()),
-            LinkState::Disconnected if !disabled.contains(netdev) => Some(netdev.as_str()),
+            LinkState::Disconnected(_) if !disabled.contains(netdev) => Some(netdev.as_str()),
             _ => None,
         })
     }
@@ -63,10 +71,32 @@ impl Notes {
             match state {
                 LinkState::Up => self.record_link_setting(netdev, LinkSetting::Up),
                 LinkState::Down => self.record_link_setting(netdev, LinkSetting::Down),
-                LinkState::Disconnected => {}
+                LinkState::Disconnected(_) => continue,
+            }
+            self.sampled_links.insert(netdev.clone());
+        }
+        self.disconnected_links = links.list_disconnected();
+    }
+
+    /// Corrects the last sample of each link that one of `detachments` has disconnected since. A queue is also stopped in a
+    /// paused guest, so it proves no `set_link`: if the sample says up, only the caller's `setting` can decide.
+    pub fn record_detachments(
+        &mut self,
+        links: &Links,
+        detachments: &[Detachment],
+        setting: Option<LinkSetting>,
+    ) -> anyhow::Result<()> {
+        for (netdev, state) in &links.0 {
+            let LinkState::Disconnected(Some(path)) = state else { continue };
+            let detachment = detachments.iter().find(|detachment| detachment.vhost_user == *path);
+            let Some(detachment) = detachment.filter(|_| self.sampled_links.contains(netdev)) else { continue };
+            if detachment.was_queue_started {
+                self.record_link_setting(netdev, LinkSetting::Up);
+            } else if !self.disabled_links.contains(netdev) {
+                self.record_link_setting(netdev, require_link_setting(netdev, setting)?);
             }
         }
-        self.disconnected_links = links.list_netdevs(LinkState::Disconnected);
+        Ok(())
     }
 
     fn record_link_setting(&mut self, netdev: &str, setting: LinkSetting) {
@@ -91,15 +121,8 @@ impl Qemu {
     /// Takes the first sample of a repeat. `setting` applies to each link that no earlier run saw disconnected.
     pub async fn resume_link_sampling(&mut self, setting: Option<LinkSetting>) -> anyhow::Result<()> {
         let links = self.read_links().await?;
-        for netdev in &links.list_netdevs(LinkState::Disconnected) - &self.notes.disconnected_links {
-            let setting = setting.with_context(|| {
-                format!(
-                    "the back end of netdev {netdev} has disconnected from the source QEMU, and no command has observed \
-                     its link until then; repeat this command with `--link-state up`, or with `--link-state down` if \
-                     the guest's owner has set that link down"
-                )
-            })?;
-            self.notes.record_link_setting(&netdev, setting);
+        for netdev in &links.list_disconnected() - &self.notes.disconnected_links {
+            self.notes.record_link_setting(&netdev, require_link_setting(&netdev, setting)?);
         }
         self.notes.record_links(&links);
         Ok(())
@@ -136,7 +159,9 @@ impl Qemu {
         let is_disconnected =
             |label| find_chardev_filename(&chardevs, label).is_some_and(|name| name.starts_with("disconnected:"));
         let disconnected = netdevs.iter().filter(|(_, label)| is_disconnected(label));
-        Ok(disconnected.map(|(id, _)| (id.to_string(), LinkState::Disconnected)).collect())
+        Ok(disconnected
+            .map(|(id, label)| (id.to_string(), LinkState::Disconnected(find_chardev_path(&chardevs, label))))
+            .collect())
     }
 
     /// Does nothing if this QEMU has another id for the netdev.
@@ -146,6 +171,16 @@ impl Qemu {
             result => result,
         }
     }
+}
+
+fn require_link_setting(netdev: &str, setting: Option<LinkSetting>) -> anyhow::Result<LinkSetting> {
+    setting.with_context(|| {
+        format!(
+            "the back end of netdev {netdev} has disconnected from the source QEMU, and no command has observed its link \
+             until then; repeat this command with `--link-state up`, or with `--link-state down` if the guest's owner \
+             has set that link down"
+        )
+    })
 }
 
 /// Returns the QOM path and the guest-physical address of each NIC's `virtio_net_config`. `views` is the output of

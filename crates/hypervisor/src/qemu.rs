@@ -167,10 +167,7 @@ impl Qemu {
         let configured_macs = tree.lines().filter_map(|line| line.trim().strip_prefix("mac = \"")?.strip_suffix('"'));
         let list_fields = |prefix| network.split([',', '\r', '\n']).filter_map(move |field| field.strip_prefix(prefix));
         let parse_backend = |line: &str| match parse_vhost_user_line(line) {
-            Some((_, label)) => {
-                let address = find_chardev_filename(&chardevs, label)?.trim_start_matches("disconnected:");
-                Some(Backend::VhostUser(address.strip_prefix("unix:")?.split(',').next()?.into()))
-            }
+            Some((_, label)) => find_chardev_path(&chardevs, label).map(Backend::VhostUser),
             None => {
                 line.split(',').find_map(|field| field.strip_prefix("ifname=")).map(|name| Backend::Tap(name.into()))
             }
@@ -214,6 +211,12 @@ impl Qemu {
 /// `chardevs` is the result of `query-chardev`.
 pub fn find_chardev_filename<'a>(chardevs: &'a Value, label: &str) -> Option<&'a str> {
     chardevs.as_array()?.iter().find(|chardev| chardev["label"] == label)?["filename"].as_str()
+}
+
+/// Returns the path of a Unix socket, whether or not it is connected.
+pub fn find_chardev_path(chardevs: &Value, label: &str) -> Option<PathBuf> {
+    let address = find_chardev_filename(chardevs, label)?.trim_start_matches("disconnected:");
+    Some(address.strip_prefix("unix:")?.split(',').next()?.into())
 }
 
 /// Returns the ids of the netdev and the chardev in a line such as ` \ net: index=0,type=vhost-user,vhost-user0 to port`.

@@ -38,7 +38,8 @@ impl Qemu {
 
     /// Disables the capabilities that a driver of `vm` has enabled, and removes the notes that no later run needs.
     pub async fn restore_capabilities(&mut self, vm: &Id) -> anyhow::Result<()> {
-        if self.notes == Notes::default() {
+        // The ports are those of the migration in which this QEMU was the target.
+        if (Notes { ports: None, ..self.notes.clone() }) == Notes::default() {
             return Ok(());
         }
         let restoration = async {

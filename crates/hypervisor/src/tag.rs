@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
+use crate::identity::NicPort;
 use crate::run_state::RunState;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,9 @@ pub struct Notes {
     /// The guest's state at the switchover, if a driver has observed it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub run_state: Option<RunState>,
+    /// The ports that this target had for the source's NICs before the copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ports: Option<Vec<NicPort>>,
     /// The migration capabilities that a driver has enabled on this source, and has not disabled again.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub enabled_capabilities: BTreeSet<String>,
@@ -46,6 +50,9 @@ pub struct Notes {
     /// The netdevs whose back ends a driver last saw disconnected. For any other, `disabled_links` may be outdated.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub disconnected_links: BTreeSet<String>,
+    /// The netdevs whose settings come from a sample, so that a later `set_link` may have been missed.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub sampled_links: BTreeSet<String>,
 }
 
 /// What the QEMU object holds.

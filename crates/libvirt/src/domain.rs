@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use epochwall_policy::MacAddress;
+use epochwall_policy::{Id, MacAddress};
 use roxmltree::{Document, Node};
 
 use crate::LibvirtHost;
@@ -16,6 +16,8 @@ use crate::tracker::GuestState;
 const METADATA_NAMESPACE: &str = "urn:epochwall:libvirt";
 /// `VIR_MIGRATE_POSTCOPY`.
 const POST_COPY_FLAG: u32 = 1 << 15;
+/// `VIR_MIGRATE_OFFLINE`, with which a migration copies only the domain's definition.
+const OFFLINE_FLAG: u32 = 1 << 10;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Domain {
@@ -62,6 +64,8 @@ pub struct DomainStatus {
     pub guest: GuestState,
     /// Its migration may switch to post-copy.
     pub is_post_copy: bool,
+    /// The target of its outgoing migration has confirmed the guest's arrival.
+    pub has_departed: bool,
 }
 
 fn find_child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a, 'input>> {
@@ -111,6 +115,11 @@ impl Interface {
 }
 
 impl Domain {
+    /// Lists the ids by which the domain itself can name its VM.
+    pub fn list_vm_ids(&self) -> impl Iterator<Item = Id> {
+        [&self.name, &self.uuid].into_iter().filter_map(|name| name.parse().ok())
+    }
+
     pub fn parse_xml(text: &str) -> Result<Self> {
         Self::parse_element(Document::parse(text)?.root_element())
     }
@@ -149,10 +158,20 @@ impl DomainStatus {
         let read_job = |attribute| find_child_attribute(root, "job", attribute);
         let state = root.attribute("state").context("the status has no state")?;
         let pause_reason = root.attribute("reason").filter(|_| state == "paused");
+        let flags = match read_job("async") {
+            Some("migration in") => read_job("flags").context("the migration's job has no flags")?,
+            Some("migration out") => read_job("flags").unwrap_or("0"),
+            _ => "0",
+        };
+        let flags = u32::from_str_radix(flags.trim_start_matches("0x"), 16)?;
+        let outgoing_phase =
+            read_job("phase").filter(|_| read_job("async") == Some("migration out") && flags & OFFLINE_FLAG == 0);
         let guest = match (read_job("async"), pause_reason) {
             (Some("migration out"), _) => GuestState::Sending {
                 job: read_job("asyncStarted").map_or(Ok(0), str::parse)?,
-                is_switchover: pause_reason == Some("migration"),
+                // A guest that its owner has paused keeps that reason.
+                is_switchover: pause_reason == Some("migration")
+                    || pause_reason.is_some() && matches!(outgoing_phase, Some("perform3_done" | "confirm3")),
             },
             (Some("migration in"), _) => GuestState::Receiving,
             (_, Some("migration")) => GuestState::Interrupted,
@@ -160,14 +179,11 @@ impl DomainStatus {
             _ if state == "running" => GuestState::Running,
             _ => GuestState::Other,
         };
-        let flags = match guest {
-            GuestState::Receiving => read_job("flags").context("the migration's job has no flags")?,
-            _ => "0",
-        };
         Ok(Self {
             domain: Domain::parse_element(find_child(root, "domain").context("the status has no <domain>")?)?,
             guest,
-            is_post_copy: u32::from_str_radix(flags.trim_start_matches("0x"), 16)? & POST_COPY_FLAG != 0,
+            is_post_copy: guest == GuestState::Receiving && flags & POST_COPY_FLAG != 0,
+            has_departed: outgoing_phase == Some("confirm3"),
         })
     }
 
@@ -220,6 +236,22 @@ mod tests {
             ("state='shutdown' reason='unknown'", "", GuestState::Other),
         ] {
             assert_eq!(parse_status(attributes, job).unwrap().guest, expected, "{attributes} {job}");
+        }
+    }
+
+    #[test]
+    fn only_a_confirmed_copy_is_a_departure_and_a_paused_guest_has_a_switchover() {
+        for (phase, flags, expected_switchover, expected_departure) in [
+            ("perform3", "0x1", false, false),
+            ("perform3_done", "0x1", true, false),
+            ("confirm3", "0x1", true, true),
+            ("confirm3_cancelled", "0x1", false, false),
+            ("confirm3", "0x408", false, false),
+        ] {
+            let job = format!("<job async='migration out' phase='{phase}' flags='{flags}' asyncStarted='7'/>");
+            let status = parse_status("state='paused' reason='user'", &job).unwrap();
+            assert_eq!(status.guest, GuestState::Sending { job: 7, is_switchover: expected_switchover }, "{job}");
+            assert_eq!(status.has_departed, expected_departure, "{job}");
         }
     }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use epochwall_client::local::CopyReport;
 use epochwall_policy::Id;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -12,15 +13,17 @@ use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_local};
 
 use crate::LibvirtHost;
+use crate::domain::Domain;
 use crate::interfaces::{InterfaceFollower, join_errors};
-use crate::nics::find_placement;
 use crate::program::run_virsh;
 use crate::record::{DomainRecord, LockedRecord};
-use crate::tracker::{Action, GuestState, Observation, Placement, Tracker};
+use crate::tracker::{Action, GuestState, Observation, Tracker};
 
 /// The agent sends no events, so unfinished work is tried again at intervals that double from the first to the second.
 const RETRY_INTERVALS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(250));
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a report of a copy blocks an abort, if this service does not repeat it.
+const COPY_REPORT_TIMEOUT_MS: u32 = 10_000;
 const ANNOUNCE_COMMAND: &str =
     r#"{"execute": "announce-self", "arguments": {"initial": 50, "max": 550, "rounds": 5, "step": 100}}"#;
 
@@ -31,6 +34,7 @@ pub struct DomainFollower {
     host: Rc<LibvirtHost>,
     domain_name: String,
     announced_epochs: GateEpochs,
+    aborting_epochs: BTreeMap<Id, u64>,
     /// `virsh` can wait for a job of libvirt, which must not delay a release. It returns the epochs that it has announced.
     virsh_task: Option<JoinHandle<Result<GateEpochs>>>,
     interfaces: InterfaceFollower,
@@ -42,6 +46,7 @@ impl DomainFollower {
             host,
             domain_name,
             announced_epochs: GateEpochs::new(),
+            aborting_epochs: BTreeMap::new(),
             virsh_task: None,
             interfaces: InterfaceFollower::default(),
         }
@@ -86,7 +91,8 @@ impl DomainFollower {
             errors.extend(self.interfaces.disable_nics(&host, &locked, &status.domain).err());
         }
         if matches!(guest, Some(GuestState::Sending { .. })) || !locked.record.trackers.is_empty() {
-            errors.extend(self.update_migrations(&mut locked).await.err());
+            errors
+                .extend(self.update_migrations(&mut locked, status.as_ref().map(|status| &status.domain)).await.err());
         }
         match status {
             _ if !locked.record.is_active => errors.extend(host.unplug_ports(&mut locked, &[]).await.err()),
@@ -98,20 +104,19 @@ impl DomainFollower {
         join_errors(errors).map(|()| locked.record.clone())
     }
 
-    async fn update_migrations(&mut self, locked: &mut LockedRecord) -> Result<()> {
+    async fn update_migrations(&mut self, locked: &mut LockedRecord, domain: Option<&Domain>) -> Result<()> {
         let mut result = self.collect_virsh_result();
         let (host, agent) = (Rc::clone(&self.host), self.host.agent.clone());
-        let mut vms = locked.record.list_port_vms();
+        let mut vms = locked.record.list_vms(domain);
         vms.extend(locked.record.trackers.keys().cloned());
-        let read_placement = async |vm| {
-            agent.list_grants(Some(vm)).await.map_or(Placement::Unknown, |grants| find_placement(&grants, vm))
-        };
-        let placements = join_all(vms.iter().map(read_placement)).await;
+        let placements = join_all(vms.iter().map(|vm| host.read_placement(vm))).await;
         let status = host.read_status(&self.domain_name)?.filter(|_| locked.record.is_active);
-        let guest = status.map_or(GuestState::Absent, |status| status.guest);
+        let guest = status.as_ref().map_or(GuestState::Absent, |status| status.guest);
         let mut actions = Vec::new();
         for (vm, placement) in vms.iter().zip(placements) {
-            let observation = Observation { placement, guest, announced_epoch: self.announced_epochs.get(vm).copied() };
+            let [announced_epoch, aborting_epoch] =
+                [&self.announced_epochs, &self.aborting_epochs].map(|epochs| epochs.get(vm).copied());
+            let observation = Observation { placement, guest, announced_epoch, aborting_epoch };
             locked.record.update_tracker(vm, |tracker| {
                 let previous = *tracker;
                 actions.extend(tracker.handle_observation(observation).into_iter().map(|action| (vm, action)));
@@ -121,18 +126,27 @@ impl DomainFollower {
             });
         }
         locked.save()?;
-        self.start_virsh(&actions);
+        if let Some(status) = status {
+            self.start_virsh(status.domain.uuid, &actions);
+        }
+        // Each result is whether an abort waits for the end of the copy.
         let call_agent = async |&(vm, action): &(&Id, Action)| match action {
-            Action::Release { epoch } => agent.release_vm(vm, epoch).await.map(drop),
-            Action::Report { report, .. } => agent.report_migration(vm, report).await.map(drop),
-            Action::Cancel | Action::Announce { .. } => Ok(()),
+            Action::Release { epoch } => Ok(agent.release_vm(vm, epoch).await.map(|_| false)?),
+            Action::Report { report, .. } => Ok(agent.report_migration(vm, report).await.map(|_| false)?),
+            Action::ReportCopy { epoch } => {
+                host.report_copy(vm, CopyReport { epoch, timeout_ms: Some(COPY_REPORT_TIMEOUT_MS) }).await
+            }
+            Action::Cancel | Action::Announce { .. } => Ok(false),
         };
         for (&(vm, action), answer) in actions.iter().zip(join_all(actions.iter().map(call_agent)).await) {
             match (action, answer) {
-                (Action::Report { is_final: true, .. }, Ok(())) => {
+                (Action::Report { is_final: true, .. }, Ok(_)) => {
                     locked.record.update_tracker(vm, |tracker| *tracker = Tracker::Idle);
                 }
-                (_, answer) => result = result.and(answer.with_context(|| format!("{action:?} of VM {vm} failed"))),
+                (Action::ReportCopy { epoch }, Ok(true)) => _ = self.aborting_epochs.insert(vm.clone(), epoch),
+                (_, answer) => {
+                    result = result.and(answer.map(drop).with_context(|| format!("{action:?} of VM {vm} failed")))
+                }
             }
         }
         locked.save().and(result)
@@ -145,7 +159,7 @@ impl DomainFollower {
         Ok(())
     }
 
-    fn start_virsh(&mut self, actions: &[(&Id, Action)]) {
+    fn start_virsh(&mut self, uuid: String, actions: &[(&Id, Action)]) {
         let epochs = GateEpochs::from_iter(actions.iter().filter_map(|&(vm, action)| match action {
             Action::Announce { epoch } => Some((vm.clone(), epoch)),
             _ => None,
@@ -157,10 +171,10 @@ impl DomainFollower {
         let name = self.domain_name.clone();
         self.virsh_task = Some(spawn_local(async move {
             if is_cancelled {
-                tracing::warn!(domain = name, "cancelling a migration that is not staged");
-                return run_virsh("domjobabort", &name, &[]).await.map(|()| GateEpochs::new());
+                tracing::warn!(domain = name, "cancelling a migration that is not staged, or is being aborted");
+                return run_virsh("domjobabort", &uuid, &[]).await.map(|()| GateEpochs::new());
             }
-            run_virsh("qemu-monitor-command", &name, &[ANNOUNCE_COMMAND]).await.map(|()| epochs)
+            run_virsh("qemu-monitor-command", &uuid, &[ANNOUNCE_COMMAND]).await.map(|()| epochs)
         }));
     }
 }

@@ -5,8 +5,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use epochwall_client::local::{GrantState, HostGrants};
+use epochwall_client::local::{CopyReport, GrantState, HostGrants};
 use epochwall_host_network::LinkState;
+use epochwall_policy::Id;
 
 use crate::LibvirtHost;
 use crate::domain::Domain;
@@ -14,7 +15,7 @@ use crate::nics::find_placement;
 use crate::ports::DomainPhase;
 use crate::record::LockedRecord;
 use crate::tap_isolation::TapIsolation;
-use crate::tracker::{GuestState, Placement};
+use crate::tracker::{GuestState, Placement, Tracker};
 
 const AGENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -51,7 +52,7 @@ impl LibvirtHost {
         self.create_record_directory()?;
         let mut locked = LockedRecord::open(&self.record_directory, &domain.name).await?;
         match operation {
-            HookOperation::Stopped => self.record_stop(&mut locked),
+            HookOperation::Stopped => self.record_stop(&mut locked).await,
             HookOperation::Release => self.unplug_ports(&mut locked, &[]).await,
             HookOperation::Started if domain.is_unfiltered && !domain.interfaces.is_empty() => {
                 // Without any rules, its TAPs need no exemption.
@@ -68,7 +69,7 @@ impl LibvirtHost {
                     TapIsolation::new(self).update_rules().await?;
                 }
                 // The hooks of the last stop may not have run.
-                self.record_stop(&mut locked)?;
+                self.record_stop(&mut locked).await?;
                 locked.record.is_active = true;
                 locked.save()?;
                 self.plug_interfaces(&mut locked, &domain, DomainPhase::Preparing).await
@@ -117,15 +118,19 @@ impl LibvirtHost {
         if let Some(interface) = status.domain.interfaces.iter().find(|item| !locked.record.has_plugged_port(item)) {
             bail!("the interface with mac {} has no port", interface.mac);
         }
-        if locked.record.ports.is_empty() {
+        let has_ports = !locked.record.ports.is_empty();
+        if !has_ports && status.guest != GuestState::Receiving {
             return Ok(());
         }
         let grants = self.wait_for_grants().await?;
-        for vm in locked.record.list_port_vms() {
+        let mut staged_epochs = Vec::new();
+        for vm in locked.record.list_vms(Some(&status.domain)) {
             match (status.guest, find_placement(&grants, &vm)) {
+                // The domain may have no VM. If it has one, its source cancels the job.
+                (_, Placement::Elsewhere) if !has_ports => {}
                 (GuestState::Receiving, placement) => {
                     let result = locked.record.update_tracker(&vm, |tracker| tracker.begin_receiving(placement));
-                    result.map_err(|reason| anyhow!("VM {vm} {reason}"))?;
+                    staged_epochs.push((result.map_err(|reason| anyhow!("VM {vm} {reason}"))?, vm));
                 }
                 (_, Placement::Here(grant)) if matches!(grant.state, GrantState::Pending | GrantState::Active) => {}
                 _ => bail!("VM {vm} is not placed on this host"),
@@ -133,19 +138,55 @@ impl LibvirtHost {
         }
         // The attempt is recorded first, so that its refusal has the migration aborted.
         locked.save()?;
+        for (epoch, vm) in staged_epochs {
+            // The service may be down until the job ends, so this report has no timeout.
+            let is_aborting = self.report_copy(&vm, CopyReport { epoch, timeout_ms: None }).await?;
+            ensure!(!is_aborting, "the migration of VM {vm} is being aborted; stage it again");
+        }
         ensure!(!status.is_post_copy, "post-copy migration is not supported");
         Ok(())
     }
 
-    fn record_stop(&self, locked: &mut LockedRecord) -> Result<()> {
+    /// Returns whether an abort waits for the end of the copy.
+    pub(crate) async fn report_copy(&self, vm: &Id, report: CopyReport) -> Result<bool> {
+        match self.agent.report_copy(vm, report).await {
+            Ok(status) => Ok(status.is_abort_requested),
+            // The agent is still that of release 0.4, so the cluster's aborts ask no host.
+            Err(error) if error.get_status() == Some(404) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn record_stop(&self, locked: &mut LockedRecord) -> Result<()> {
         // An unreadable status proves nothing, like a missing one.
         let status = self.read_status(&locked.domain_name).ok().flatten();
-        let guest = status.map_or(GuestState::Absent, |status| status.guest);
+        let guest = status.as_ref().map_or(GuestState::Absent, |status| status.guest);
+        let mut ended_copies = Vec::new();
         for vm in Vec::from_iter(locked.record.trackers.keys().cloned()) {
-            locked.record.update_tracker(&vm, |tracker| tracker.handle_stop(guest));
+            locked.record.update_tracker(&vm, |tracker| {
+                if let Tracker::Receiving { epoch } = *tracker {
+                    ended_copies.push((vm.clone(), epoch));
+                }
+                tracker.handle_stop(guest);
+            });
+        }
+        if let Some(status) = status.filter(|status| status.has_departed && locked.record.is_active) {
+            for vm in locked.record.list_vms(Some(&status.domain)) {
+                let placement = self.read_placement(&vm).await;
+                locked.record.update_tracker(&vm, |tracker| tracker.handle_departure(guest, placement));
+            }
         }
         locked.record.is_active = false;
-        locked.save()
+        locked.save()?;
+        for (vm, epoch) in ended_copies {
+            // An agent that does not answer has most likely lost the hook's report too.
+            let _ = self.report_copy(&vm, CopyReport { epoch, timeout_ms: Some(0) }).await;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn read_placement(&self, vm: &Id) -> Placement {
+        self.agent.list_grants(Some(vm)).await.map_or(Placement::Unknown, |grants| find_placement(&grants, vm))
     }
 
     /// After a reboot, libvirt may start its domains before the agent has a session.

@@ -1,6 +1,6 @@
 //! The file in which the hook and the service keep what they have done for one domain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use epochwall_policy::{Id, MacAddress};
 use serde::{Deserialize, Serialize};
 
+use crate::domain::Domain;
 use crate::tracker::Tracker;
 
 pub const RECORD_SUFFIX: &str = ".json";
@@ -46,9 +47,11 @@ impl DomainRecord {
         result
     }
 
-    /// One domain has several VMs if the platform makes one of each port.
-    pub fn list_port_vms(&self) -> std::collections::BTreeSet<Id> {
-        self.ports.iter().map(|port| port.vm.clone()).collect()
+    /// One domain has several VMs if the platform makes one of each port. Without a port, its VM is the one that it names, and
+    /// that need not exist.
+    pub fn list_vms(&self, domain: Option<&Domain>) -> BTreeSet<Id> {
+        let named_vms = domain.filter(|_| self.ports.is_empty()).into_iter().flat_map(Domain::list_vm_ids);
+        self.ports.iter().map(|port| port.vm.clone()).chain(named_vms).collect()
     }
 
     /// A domain without a file has the default record.
@@ -138,6 +141,17 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn domain_without_a_port_has_the_vms_that_it_names() {
+        let domain = Domain { name: "web".into(), uuid: "0a1b".into(), ..Domain::default() };
+        let list_vms = |record: &DomainRecord| Vec::from_iter(record.list_vms(Some(&domain)).iter().map(Id::to_string));
+        let mut record = DomainRecord::default();
+        assert_eq!(list_vms(&record), ["0a1b", "web"]);
+        let (vm, mac) = ("port-1".parse().unwrap(), "52:54:00:00:00:05".parse().unwrap());
+        record.ports.push(PortRecord { vm, nic: None, mac, tap: None, tap_index: None });
+        assert_eq!(list_vms(&record), ["port-1"]);
+    }
 
     #[tokio::test]
     async fn a_record_has_one_writer_and_leaves_no_file_once_it_is_empty() {

@@ -14,7 +14,7 @@ pub enum GuestState {
     Running,
     /// Paused by its owner.
     Paused,
-    /// The outgoing migration `job` is under way. At the switchover, that migration has paused the guest.
+    /// The outgoing migration `job` is under way. At the switchover, the guest is paused, and stays so unless the job fails.
     Sending {
         job: u64,
         is_switchover: bool,
@@ -53,6 +53,8 @@ pub struct Observation {
     pub guest: GuestState,
     /// That of the last [`Action::Announce`] that is known to have succeeded.
     pub announced_epoch: Option<u64>,
+    /// The staged epoch whose abort waits for the end of libvirt's job, by the last answer to an [`Action::ReportCopy`].
+    pub aborting_epoch: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,7 +62,11 @@ pub enum Action {
     Release {
         epoch: u64,
     },
-    /// Ends libvirt's outgoing migration, after which the guest would have no gate.
+    /// Keeps the store from aborting `epoch` for a while, because libvirt's job can still succeed.
+    ReportCopy {
+        epoch: u64,
+    },
+    /// Ends libvirt's outgoing migration, which is not staged or is being aborted.
     Cancel,
     /// Teaches the network where the guest is. The gate at `epoch` may have opened after QEMU's own announcements.
     Announce {
@@ -83,6 +89,12 @@ pub enum Tracker {
     Sending {
         epoch: u64,
         job: u64,
+        #[serde(default)]
+        has_reached_switchover: bool,
+    },
+    /// The target's libvirt has confirmed the guest's arrival to this host's, and the store may not know it yet.
+    Sent {
+        epoch: u64,
     },
     Receiving {
         epoch: u64,
@@ -99,6 +111,11 @@ impl Placement {
         }
     }
 
+    /// Returns the epoch that is staged with this host as the source.
+    pub fn find_outgoing_epoch(self) -> Option<u64> {
+        self.find_grant(GrantState::Active)?.successor_epoch
+    }
+
     /// Returns whether `epoch` is staged, here or with this host as the source. `None` if that is unknown.
     fn is_staged(self, epoch: u64) -> Option<bool> {
         match self {
@@ -112,14 +129,14 @@ impl Placement {
 }
 
 impl Tracker {
-    /// An incoming migration is about to copy the guest. An error is the reason to refuse it.
-    pub fn begin_receiving(&mut self, placement: Placement) -> Result<(), &'static str> {
+    /// An incoming migration is about to copy the guest. Returns its staged epoch, or the reason to refuse it.
+    pub fn begin_receiving(&mut self, placement: Placement) -> Result<u64, &'static str> {
         let Grant { epoch, .. } = placement.find_grant(GrantState::Staged).ok_or("is not staged on this host")?;
         if *self == Self::Reporting(MigrationReport { epoch, has_arrived: false }) {
             return Err("has a failed migration that is being aborted; stage it again");
         }
         *self = Self::Receiving { epoch };
-        Ok(())
+        Ok(epoch)
     }
 
     /// The domain's process has ended. `guest` is its last status.
@@ -132,21 +149,43 @@ impl Tracker {
         };
     }
 
+    /// The domain's process has ended, because the guest is on its target. `guest` is its last status. `placement` counts if
+    /// no service has seen that job.
+    pub fn handle_departure(&mut self, guest: GuestState, placement: Placement) {
+        let epoch = match (*self, guest) {
+            (Self::Sending { epoch, job: known_job, .. }, GuestState::Sending { job, .. }) if job == known_job => {
+                Some(epoch)
+            }
+            _ => placement.find_outgoing_epoch(),
+        };
+        *self = epoch.map_or(*self, |epoch| Self::Sent { epoch });
+    }
+
     /// Returns the actions that are due. Each can be repeated, and one that fails is returned again.
     pub fn handle_observation(&mut self, observation: Observation) -> Vec<Action> {
-        *self = self.find_next_state(observation);
+        let previous = std::mem::replace(self, self.find_next_state(observation));
         let active = observation.placement.find_grant(GrantState::Active);
         let mut actions = Vec::new();
+        match (previous, *self, observation.guest) {
+            (_, Self::Sending { epoch, .. }, GuestState::Sending { .. })
+            // The last of these replaces the hook's report, which has no timeout.
+            | (Self::Receiving { epoch }, ..) => actions.push(Action::ReportCopy { epoch }),
+            _ => {}
+        }
         if let (GuestState::Sending { is_switchover, .. }, Some(grant)) = (observation.guest, active) {
             match *self {
-                Self::Sending { epoch, .. } if grant.successor_epoch == Some(epoch) => {
+                Self::Sending { epoch, .. }
+                    if grant.successor_epoch == Some(epoch) && observation.aborting_epoch != Some(epoch) =>
+                {
                     actions.extend(is_switchover.then_some(Action::Release { epoch }));
                 }
                 _ => actions.push(Action::Cancel),
             }
         }
-        if let Self::Reporting(report) = *self {
-            actions.extend(list_report_actions(report, observation));
+        match *self {
+            Self::Reporting(report) => actions.extend(list_report_actions(report, observation)),
+            Self::Sent { epoch } => actions.extend(list_departure_actions(epoch, observation.placement)),
+            _ => {}
         }
         actions
     }
@@ -156,13 +195,26 @@ impl Tracker {
     }
 
     fn find_next_state(self, Observation { placement, guest, .. }: Observation) -> Self {
-        let staged_epoch = placement.find_grant(GrantState::Active).and_then(|grant| grant.successor_epoch);
-        match (self, guest, staged_epoch) {
-            (Self::Sending { job: known_job, .. }, GuestState::Sending { job, .. }, _) if job == known_job => self,
+        match (self, guest, placement.find_outgoing_epoch()) {
+            (
+                Self::Sending { epoch, job: known_job, has_reached_switchover },
+                GuestState::Sending { job, is_switchover },
+                _,
+            ) if job == known_job => {
+                Self::Sending { epoch, job, has_reached_switchover: has_reached_switchover || is_switchover }
+            }
             // The abort of this epoch may be on its way to the store.
             (Self::Reporting(report), GuestState::Sending { .. }, Some(epoch)) if epoch == report.epoch => self,
-            (_, GuestState::Sending { job, .. }, Some(epoch)) => Self::Sending { epoch, job },
-            (Self::Sending { epoch, .. }, GuestState::Running, _) => Self::report(epoch, false),
+            (_, GuestState::Sending { job, is_switchover }, Some(epoch)) => {
+                Self::Sending { epoch, job, has_reached_switchover: is_switchover }
+            }
+            // After the switchover, libvirt also leaves a guest paused if it does not know how the job has ended.
+            (Self::Sending { epoch, .. }, GuestState::Running, _)
+            | (Self::Sending { epoch, has_reached_switchover: false, .. }, GuestState::Paused, _) => {
+                Self::report(epoch, false)
+            }
+            // The domain was started here again.
+            (Self::Sent { .. }, guest, _) if guest != GuestState::Absent => Self::Idle,
             // The guest has left or was destroyed, and the target knows which.
             (Self::Sending { epoch, .. }, GuestState::Absent, _) if placement.is_staged(epoch) == Some(false) => {
                 Self::Idle
@@ -174,8 +226,19 @@ impl Tracker {
     }
 }
 
+/// The store accepts a source's report of an arrival only after its release, or together with the target's after an abort.
+fn list_departure_actions(epoch: u64, placement: Placement) -> impl Iterator<Item = Action> {
+    let is_final = match placement {
+        Placement::Unknown => false,
+        Placement::Elsewhere => true,
+        Placement::Here(grant) => matches!(grant.state, GrantState::Revoked | GrantState::Staged),
+    };
+    let release = (placement.find_outgoing_epoch() == Some(epoch)).then_some(Action::Release { epoch });
+    release.into_iter().chain([Action::Report { report: MigrationReport { epoch, has_arrived: true }, is_final }])
+}
+
 fn list_report_actions(report: MigrationReport, observation: Observation) -> impl Iterator<Item = Action> {
-    let Observation { placement, guest, announced_epoch } = observation;
+    let Observation { placement, guest, announced_epoch, .. } = observation;
     let is_guest_here = matches!(guest, GuestState::Running | GuestState::Paused);
     let open_grant = match placement {
         Placement::Here(grant) if is_guest_here && grant.is_open && grant.epoch >= report.epoch => Some(grant),

@@ -7,6 +7,7 @@ use epochwall_libvirt::tracker::{Action, Grant, GuestState, Observation, Placeme
 
 const SOURCE: usize = 0;
 const TARGET: usize = 1;
+const SENDING: Tracker = Tracker::Sending { epoch: 10, job: 1, has_reached_switchover: false };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Store {
@@ -47,6 +48,8 @@ struct Attempt {
     has_paused: bool,
     is_released: bool,
     has_arrived: bool,
+    /// The source has recorded the departure with this epoch.
+    has_departed: bool,
     is_aborted_by_orchestrator: bool,
 }
 
@@ -93,11 +96,17 @@ impl World {
     }
 
     fn deliver_report(&mut self, host: usize) {
-        if let Some(report) = self.hosts[host].agent_report
-            && self.store.undecided_epoch == Some(report.epoch)
+        let Some(report) = self.hosts[host].agent_report else { return };
+        if self.store.undecided_epoch == Some(report.epoch) {
+            let has_released = self.attempt.is_released && !self.store.is_source_fenced;
+            if host == TARGET || !report.has_arrived || has_released {
+                self.decide_migration(if report.has_arrived { TARGET } else { SOURCE });
+            }
+        } else if report == (MigrationReport { epoch: self.attempt.epoch, has_arrived: true })
+            && self.store.owner == SOURCE
+            && self.hosts.iter().all(|host| host.agent_report == Some(report))
         {
-            assert!(host == TARGET || !report.has_arrived, "{self:?}");
-            self.decide_migration(if report.has_arrived { TARGET } else { SOURCE });
+            self.store = Store { owner: TARGET, owner_epoch: report.epoch + 3, ..Store::default() };
         }
     }
 
@@ -107,7 +116,8 @@ impl World {
         match std::mem::replace(&mut host.service, Service::Waiting) {
             Service::Waiting => host.service = Service::HasRead(placement),
             Service::HasRead(placement) => {
-                let observation = Observation { placement, guest: host.guest, announced_epoch: host.announced_epoch };
+                let Host { guest, announced_epoch, .. } = *host;
+                let observation = Observation { placement, guest, announced_epoch, aborting_epoch: None };
                 let actions = host.tracker.handle_observation(observation);
                 self.attempt.is_recorded |= matches!(host.tracker, Tracker::Sending { epoch, .. } if epoch == self.attempt.epoch)
                     && host.guest != GuestState::Absent;
@@ -138,6 +148,8 @@ impl World {
             }
             // libvirt can fail at any step anyway.
             Action::Cancel => {}
+            // The model's abort reaches neither host.
+            Action::ReportCopy { .. } => {}
             Action::Announce { epoch } => self.hosts[host].announced_epoch = Some(epoch),
             Action::Report { report, is_final } => {
                 if report.epoch == self.attempt.epoch {
@@ -202,7 +214,12 @@ impl World {
             world.attempt.has_arrived = true;
             world.hosts[TARGET].guest = GuestState::Running;
         });
-        add_step(attempt.has_arrived && self.is_sending() && can_run_hook(SOURCE), &|world| world.stop_guest(SOURCE));
+        add_step(attempt.has_arrived && self.is_sending() && can_run_hook(SOURCE), &|world| {
+            let placement = world.get_placement(SOURCE);
+            world.stop_guest(SOURCE);
+            world.hosts[SOURCE].tracker.handle_departure(source, placement);
+            world.attempt.has_departed = world.hosts[SOURCE].tracker == Tracker::Sent { epoch: attempt.epoch };
+        });
 
         // A migration can fail at any step, on either side first, and libvirt can end the target's job before its process.
         add_step(target == GuestState::Receiving, &|world| world.hosts[TARGET].guest = GuestState::Interrupted);
@@ -251,9 +268,9 @@ impl World {
         let guests = [SOURCE, TARGET].map(|host| self.hosts[host].guest);
         let is_at_rest = guests.iter().all(|guest| matches!(guest, GuestState::Running | GuestState::Absent));
         let running_host = guests.iter().position(|guest| *guest == GuestState::Running);
-        // An orchestrator that aborts a migration which then succeeds must place the VM itself.
-        if !is_at_rest || running_host.is_none() || self.attempt.is_aborted_by_orchestrator && self.attempt.has_arrived
-        {
+        // An abort that has reached neither host is overruled only if the source has recorded the departure too.
+        let Attempt { is_aborted_by_orchestrator, has_arrived, has_departed, .. } = self.attempt;
+        if !is_at_rest || running_host.is_none() || is_aborted_by_orchestrator && has_arrived && !has_departed {
             return;
         }
         let mut world = self.clone();
@@ -297,21 +314,18 @@ fn every_order_keeps_the_gate_with_the_guest_and_reports_the_true_outcome() {
 
 fn observe_source(guest: GuestState, epoch: u64, successor_epoch: Option<u64>) -> Observation {
     let placement = Placement::Here(Grant { epoch, state: GrantState::Active, is_open: true, successor_epoch });
-    Observation { placement, guest, announced_epoch: None }
+    Observation { placement, guest, announced_epoch: None, aborting_epoch: None }
 }
 
 #[test]
 fn migration_without_its_own_staging_is_cancelled_and_not_released() {
     let switchover = GuestState::Sending { job: 1, is_switchover: true };
     let failure = MigrationReport { epoch: 10, has_arrived: false };
-    for (mut tracker, successor_epoch) in [
-        (Tracker::Idle, None),
-        (Tracker::Sending { epoch: 10, job: 1 }, None),
-        (Tracker::Sending { epoch: 10, job: 1 }, Some(20)),
-        (Tracker::Reporting(failure), Some(10)),
-    ] {
+    for (mut tracker, successor_epoch) in
+        [(Tracker::Idle, None), (SENDING, None), (SENDING, Some(20)), (Tracker::Reporting(failure), Some(10))]
+    {
         let mut actions = tracker.handle_observation(observe_source(switchover, 1, successor_epoch));
-        actions.retain(|action| !matches!(action, Action::Report { is_final: false, .. }));
+        actions.retain(|action| !matches!(action, Action::Report { is_final: false, .. } | Action::ReportCopy { .. }));
         assert_eq!(actions, [Action::Cancel], "{tracker:?}");
     }
 }
@@ -345,4 +359,39 @@ fn report_is_final_only_after_the_guest_is_announced_at_its_new_gate() {
     assert_eq!(tracker.handle_observation(observation), expected);
     let actions = tracker.handle_observation(Observation { announced_epoch: Some(12), ..observation });
     assert_eq!(actions, [Action::Report { report, is_final: true }]);
+}
+
+#[test]
+fn job_is_reported_until_it_ends_and_is_cancelled_for_an_abort() {
+    let observation = observe_source(GuestState::Sending { job: 1, is_switchover: true }, 1, Some(10));
+    for (aborting_epoch, expected) in
+        [(None, Action::Release { epoch: 10 }), (Some(5), Action::Release { epoch: 10 }), (Some(10), Action::Cancel)]
+    {
+        let actions = Tracker::Idle.handle_observation(Observation { aborting_epoch, ..observation });
+        assert_eq!(actions, [Action::ReportCopy { epoch: 10 }, expected]);
+    }
+}
+
+#[test]
+fn job_of_a_paused_guest_has_failed_if_it_ends_before_the_switchover() {
+    let failure = Tracker::Reporting(MigrationReport { epoch: 10, has_arrived: false });
+    for is_switchover in [false, true] {
+        let mut tracker = SENDING;
+        tracker.handle_observation(observe_source(GuestState::Sending { job: 1, is_switchover }, 1, Some(10)));
+        tracker.handle_observation(observe_source(GuestState::Paused, 1, Some(10)));
+        assert_eq!(tracker == failure, !is_switchover, "{tracker:?}");
+    }
+}
+
+#[test]
+fn source_releases_and_reports_a_departure_even_if_its_service_has_missed_the_job() {
+    let observation = observe_source(GuestState::Absent, 1, Some(10));
+    let report = MigrationReport { epoch: 10, has_arrived: true };
+    for mut tracker in [Tracker::Idle, SENDING] {
+        tracker.handle_departure(GuestState::Sending { job: 1, is_switchover: true }, observation.placement);
+        let expected = [Action::Release { epoch: 10 }, Action::Report { report, is_final: false }];
+        assert_eq!(tracker.handle_observation(observation), expected);
+        let actions = tracker.handle_observation(Observation { placement: Placement::Elsewhere, ..observation });
+        assert_eq!(actions, [Action::Report { report, is_final: true }]);
+    }
 }

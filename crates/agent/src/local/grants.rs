@@ -1,8 +1,10 @@
 //! What a hypervisor's host service needs: which VMs may run here, and a way to end their migrations without a token.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use epochwall_client::local::{GrantQuery, GuestNic, HostGrants, MigrationReport, VmGrant};
+use epochwall_client::local::{CopyReport, CopyStatus, GrantQuery, GuestNic, HostGrants, MigrationReport, VmGrant};
 use epochwall_policy::{Id, NicIdentity};
 use epochwall_protocol::Epoch;
 use epochwall_protocol::messages::MigrationOutcome;
@@ -36,4 +38,14 @@ pub(super) async fn report_migration(
     let outcome = MigrationOutcome { vm, epoch: Epoch(report.epoch), has_arrived: report.has_arrived };
     node.update(|agent, now| agent.report_migration_outcome(outcome, now));
     Json(report)
+}
+
+pub(super) async fn report_copy(
+    State(node): NodeState,
+    Path(vm): Path<Id>,
+    Json(report): Json<CopyReport>,
+) -> Json<CopyStatus> {
+    let timeout = report.timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
+    let is_abort_requested = node.update(|agent, now| agent.report_copy(vm, Epoch(report.epoch), timeout, now));
+    Json(CopyStatus { is_abort_requested })
 }

@@ -1,6 +1,7 @@
 //! The local API: HTTP and JSON on a Unix socket that only the agent's user can open.
 
 mod adoption;
+mod detachments;
 mod flow_caches;
 mod gates;
 mod grants;
@@ -71,6 +72,8 @@ fn create_router() -> Router<Arc<AgentNode>> {
         .route("/v1/vms/{vm}/open", get(gates::wait_until_open))
         .route("/v1/vms/{vm}/release", post(gates::release_vm))
         .route("/v1/vms/{vm}/migration", post(grants::report_migration))
+        .route("/v1/vms/{vm}/copy", post(grants::report_copy))
+        .route("/v1/vms/{vm}/detachments", get(detachments::list_detachments))
         .route("/v1/grants", get(grants::list_grants))
         .route("/v1/vms/{vm}/counters", get(statistics::get_counters))
         .route("/v1/vms/{vm}/drops", get(statistics::list_drops))

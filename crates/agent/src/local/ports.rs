@@ -8,10 +8,10 @@ use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use epochwall_agent_core::Agent;
-use epochwall_client::local::{FlowCacheStatus, Port, PortSpec};
+use epochwall_client::local::{Detachment, FlowCacheStatus, GrantQuery, Port, PortSpec};
 use epochwall_datapath::{
     AdoptionError, Datapath, DropReason, PortCounters, PortDevice, PortDevices, PortId, has_distinct_tag,
     is_identity_declared,
@@ -21,6 +21,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+use super::detachments::RecentDetachments;
 use super::isolation::IsolatedLink;
 use super::port_repair::Supervision;
 use super::port_sides::{PortSides, is_same_socket};
@@ -99,6 +100,7 @@ pub(crate) struct PortRegistry {
     published_file: parking_lot::Mutex<Arc<PortFile>>,
     /// Filled only on a host with a probe port, which does not stand in for these.
     detached_ports: parking_lot::Mutex<BTreeSet<PortId>>,
+    pub(super) detachments: RecentDetachments,
     pub(super) supervision: parking_lot::Mutex<Supervision>,
 }
 
@@ -130,6 +132,7 @@ impl PortRegistry {
             file: Mutex::new(file),
             published_file,
             detached_ports: Default::default(),
+            detachments: Default::default(),
             supervision: Default::default(),
         })
     }
@@ -361,25 +364,30 @@ fn describe_refusal(error: anyhow::Error) -> LocalError {
     LocalError::new(StatusCode::CONFLICT, format!("{error:#}"))
 }
 
-/// Describes the port `selected_id`, or every port. The caller holds the file's lock.
-async fn describe_ports(node: &Arc<AgentNode>, selected_id: Option<PortId>) -> Vec<Port> {
+/// Describes the selected ports as they were last recorded.
+async fn describe_ports(node: &Arc<AgentNode>, is_selected: impl Fn(&PortId) -> bool + Send + 'static) -> Vec<Port> {
     let (node, file) = (node.clone(), node.ports.get_published_file());
     run_blocking(move || {
         let members = SharedMembers::new();
-        let ids = file.ports.keys().filter(|&id| selected_id.as_ref().is_none_or(|selected| selected == id));
+        let ids = file.ports.keys().filter(|&id| is_selected(id));
         ids.map(|id| describe_port(&node, id, &file, &members)).collect()
     })
     .await
 }
 
 async fn describe_recorded_port(node: &Arc<AgentNode>, id: &PortId) -> Result<Port> {
-    let port = describe_ports(node, Some(id.clone())).await.pop();
+    let selected_id = id.clone();
+    let port = describe_ports(node, move |id| *id == selected_id).await.pop();
     port.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {id} has no port")))
 }
 
-pub(super) async fn list_ports(State(node): NodeState) -> Json<Vec<Port>> {
-    let _file = node.ports.file.lock().await;
-    Json(describe_ports(&node, None).await)
+/// The list of one VM's ports does not wait for the port requests in progress, because its caller may have paused the guest.
+pub(super) async fn list_ports(State(node): NodeState, Query(GrantQuery { vm }): Query<GrantQuery>) -> Json<Vec<Port>> {
+    let _file = match vm {
+        Some(_) => None,
+        None => Some(node.ports.file.lock().await),
+    };
+    Json(describe_ports(&node, move |id| vm.as_ref().is_none_or(|vm| id.vm == *vm)).await)
 }
 
 pub(super) async fn attach_port(
@@ -393,6 +401,7 @@ pub(super) async fn attach_port(
     let mut file = node.ports.file.lock().await;
     let result = node.attach_port(&mut file, &id, spec.clone()).await;
     if result.is_ok() {
+        node.ports.detachments.replace_detachment(&id, None);
         node.update_rate_limits(&file, &id).await;
         // The answer names each defect that remains.
         if let Err(error) = node.repair_port(&mut file, &id, true).await {
@@ -412,6 +421,10 @@ pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) 
     let mut file = node.ports.file.lock().await;
     let port = describe_recorded_port(&node, &id).await?;
     let record = file.ports[&id].clone();
+    let was_queue_started = node.datapath.get_port_status(&id).and_then(|status| status.is_guest_queue_started);
+    let detachment = record.spec.vhost_user.clone().zip(was_queue_started);
+    let detachment = detachment.map(|(vhost_user, was_queue_started)| Detachment { vhost_user, was_queue_started });
+    node.ports.detachments.replace_detachment(&id, detachment);
     node.ports.detach_port(&node.datapath, &mut file, &id).await.map_err(describe_refusal)?;
     node.update_flow_cache(&file, &id).await;
     if let Ok(([Some(guest), _], _)) = run_blocking(move || record.read_links()).await

@@ -9,11 +9,13 @@ use epochwall_client::types::{
     Change, ChangeState, MigrationAbort, MigrationTarget, Placement, StagedEpoch, Unplacement, VmTraffic,
 };
 use epochwall_policy::Id;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::messages::{GrantState, HostQuery};
 use epochwall_protocol::{Epoch, Revision};
 use epochwall_state::command::{Command, Outcome};
 use epochwall_state::{Decision, State};
 use epochwall_store_core::leader::Condition;
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::call::{Call, CallExtension};
@@ -25,6 +27,9 @@ use crate::placement_waits::describe_superseded_epoch;
 use crate::write::{Completion, describe_timeout, describe_unmet_condition};
 
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long an abort waits for a host that may be dead.
+const COPY_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Places a VM for the first time, moves it cold, or recovers it from a dead host. Returns when its gate is open.
 /// Refused while the VM has an undecided migration.
@@ -130,7 +135,8 @@ async fn wait_for_target_version(call: &Call, id: &Id, epoch: Epoch, version: Re
     Ok(())
 }
 
-/// Cancels a migration. Returns when the VM's gate is open on the source, at a new epoch.
+/// Cancels a migration. Returns when the VM's gate is open on the source, at a new epoch. A copy that a host has reported
+/// is cancelled first, and the abort is refused if the guest arrives nevertheless.
 #[utoipa::path(post, path = "/v1/vms/{id}/migration/abort", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = MigrationAbort, responses(ChangeResponses))]
 pub async fn abort_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
@@ -142,6 +148,9 @@ pub async fn abort_migration(Extension(call): CallExtension, PathId(id): PathId)
     }
     if unless_released {
         check_source_forwards(&call, &id, Epoch(epoch)).await?;
+    }
+    if !reverts_cutover {
+        wait_for_copy_end(&call, &id, Epoch(epoch)).await?;
     }
     let command = match reverts_cutover {
         true => Command::RevertMigration { id: id.clone(), epoch: Epoch(epoch) },
@@ -172,6 +181,45 @@ async fn check_source_forwards(call: &Call, id: &Id, epoch: Epoch) -> Result<()>
     };
     let detail = format!("VM {id} may run on its target, because its source {} {cause}", source.id);
     Err(ApiError::new(StatusCode::CONFLICT, "source-released", detail))
+}
+
+/// Asks both hosts to cancel their hypervisor's copy. Returns once they have decided the migration, or neither reports a copy
+/// that can succeed. Each host knows of that copy, so one may be dead.
+async fn wait_for_copy_end(call: &Call, id: &Id, epoch: Epoch) -> Result<()> {
+    let find_hosts = |state: &State| {
+        let vm = state.get_vm(id.as_str()).filter(|_| state.feature_level >= LEVEL_5)?;
+        let migration = vm.get_undecided_migration().filter(|migration| migration.epoch == epoch)?;
+        // An abort that the log will refuse cancels nothing.
+        let expected_version = call.parameters.expected_version.as_ref();
+        let is_expected = expected_version.is_none_or(|version| Revision(version.0) == state.get_vm_version(id, vm));
+        is_expected.then(|| [migration.source, migration.target].map(|host| state.hosts[host as usize].clone()))
+    };
+    let Some(hosts) = call.read_state(|state| Ok(find_hosts(state))).await? else { return Ok(()) };
+    let (query, mut has_copy) = (HostQuery::RequestAbort { vm: id.clone(), epoch }, [false; 2]);
+    loop {
+        let timeout = COPY_QUERY_TIMEOUT.min(call.deadline.saturating_duration_since(Instant::now()) / 2);
+        let queries = hosts.iter().map(|host| call.api.host_queries.query_host_within::<bool>(host, &query, timeout));
+        for (has_copy, answer) in has_copy.iter_mut().zip(join_all(queries).await) {
+            *has_copy = answer.ok().flatten().unwrap_or(*has_copy);
+        }
+        let Some(index) = has_copy.iter().position(|&has_copy| has_copy) else { return Ok(()) };
+        if Instant::now() + COPY_POLL_INTERVAL >= call.deadline {
+            let detail = format!(
+                "the hypervisor of {} can still move VM {id} to its target, or has moved it; it is asked to cancel the \
+                 copy, and its outcome decides the migration; repeat the abort to keep waiting",
+                hosts[index].id
+            );
+            return Err(ApiError::timeout(detail).with_unknown_state());
+        }
+        sleep(COPY_POLL_INTERVAL).await;
+        let is_undecided = |state: &State| {
+            let migration = state.get_vm(id.as_str()).and_then(|vm| vm.get_undecided_migration());
+            Ok(migration.is_some_and(|migration| migration.epoch == epoch))
+        };
+        if !call.read_local_state(is_undecided)? {
+            return Ok(());
+        }
+    }
 }
 
 /// `commit` commits the decision.

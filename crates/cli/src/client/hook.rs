@@ -146,7 +146,10 @@ impl<'a> Hook<'a> {
             match UnixListener::bind_addr(&address) {
                 Err(error) if error.kind() == ErrorKind::AddrInUse => {}
                 result => {
-                    return Ok(LockedHook { hook: self, lock: result.context("cannot create the hook's lock")?.into() });
+                    return Ok(LockedHook {
+                        hook: self,
+                        lock: result.context("cannot create the hook's lock")?.into(),
+                    });
                 }
             }
             if !std::mem::replace(&mut is_waiting, true) {

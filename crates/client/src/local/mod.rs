@@ -77,8 +77,25 @@ impl AgentClient {
         self.send_request(Method::POST, &format!("/v1/vms/{vm}/migration"), encode_json(&report), Duration::ZERO).await
     }
 
+    pub async fn report_copy(&self, vm: &Id, report: CopyReport) -> Result<CopyStatus> {
+        self.send_request(Method::POST, &format!("/v1/vms/{vm}/copy"), encode_json(&report), Duration::ZERO).await
+    }
+
+    /// Lists the VM's vhost-user ports that this agent process has recently detached, and has not attached again.
+    pub async fn list_detachments(&self, vm: &Id) -> Result<Vec<Detachment>> {
+        self.get_json(&format!("/v1/vms/{vm}/detachments")).await
+    }
+
     pub async fn list_ports(&self) -> Result<Vec<Port>> {
         self.send_request(Method::GET, "/v1/ports", Vec::new(), LONG_OPERATION_TIMEOUT).await
+    }
+
+    /// Unlike [`Self::list_ports`], this does not wait for the port requests in progress.
+    pub async fn list_vm_ports(&self, vm: &Id) -> Result<Vec<Port>> {
+        let mut ports: Vec<Port> = self.get_json(&format!("/v1/ports?vm={vm}")).await?;
+        // An agent of release 0.4 ignores the parameter.
+        ports.retain(|port| port.vm == *vm);
+        Ok(ports)
     }
 
     /// A `nic` of `None` is the VM's primary NIC.

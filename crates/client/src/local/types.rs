@@ -77,8 +77,31 @@ pub struct GuestNic {
 #[serde(deny_unknown_fields)]
 pub struct MigrationReport {
     pub epoch: u64,
-    /// True asks for the cutover, and counts only on the target. False asks for the abort.
+    /// True asks for the cutover, and counts on the source only after its release. False asks for the abort.
     pub has_arrived: bool,
+}
+
+/// The hypervisor copies the guest for the staged `epoch`, so the store does not abort that migration.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CopyReport {
+    pub epoch: u64,
+    /// How long the report holds. Without it, the report holds until the next one.
+    pub timeout_ms: Option<u32>,
+}
+
+/// The detachment of a vhost-user port from a connected QEMU.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detachment {
+    pub vhost_user: PathBuf,
+    /// QEMU starts the queues only while the guest runs, has a driver for the NIC, and has its link up.
+    pub was_queue_started: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyStatus {
+    /// The hypervisor is to cancel the copy, or not to start it.
+    pub is_abort_requested: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

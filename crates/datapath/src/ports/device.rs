@@ -103,6 +103,10 @@ impl PortDevice {
         }
     }
 
+    pub(super) fn is_queue_started(&self) -> Option<bool> {
+        if let Self::VhostUser(device) = self { device.is_queue_started() } else { None }
+    }
+
     /// Makes the device's frames and requests wake the worker of `watcher`.
     pub(crate) fn start_watching(&mut self, watcher: &Watcher) -> io::Result<()> {
         match self {

@@ -53,6 +53,8 @@ pub struct PortStatus {
     pub counters: PortCounters,
     /// The path of each vhost-user socket without a peer, with the reason.
     pub disconnections: Vec<String>,
+    /// Whether the guest's vhost-user front end, if one is connected, has started its transmit queue.
+    pub is_guest_queue_started: Option<bool>,
     /// Of the guest's side and the uplink, if both are interfaces.
     pub mtus: Option<[usize; 2]>,
     /// Whether a frame has recently exceeded 64 KiB, as those of BIG TCP do.
@@ -149,6 +151,7 @@ impl VmPort {
             counters,
             cache_hit_count,
             disconnections,
+            is_guest_queue_started: self.devices.as_ref().and_then(|devices| devices.guest.is_queue_started()),
             mtus: self.devices.as_ref().and_then(|devices| devices.guest.read_both_mtus(&devices.uplink)),
             has_oversized_frames: self
                 .oversized_frame_time

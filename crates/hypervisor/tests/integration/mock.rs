@@ -97,6 +97,9 @@ pub struct World {
     pub reverted_epoch: Option<u64>,
     pub is_release_stalled: bool,
     pub is_target_port_dead: bool,
+    pub is_port_list_stalled: bool,
+    /// What the source's agent says of the port of the netdev `net`.
+    pub was_detached_queue_started: Option<bool>,
     /// The side whose process dies during the handoff.
     pub handoff_victim: Option<usize>,
     pub open_gate: Option<usize>,
@@ -331,6 +334,8 @@ impl Testbed {
             reverted_epoch: None,
             is_release_stalled: false,
             is_target_port_dead: false,
+            is_port_list_stalled: false,
+            was_detached_queue_started: None,
             handoff_victim: None,
             open_gate: Some(SOURCE),
             is_store_down: false,

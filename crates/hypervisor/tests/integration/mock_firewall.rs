@@ -1,6 +1,7 @@
 //! A model of the firewall's side of a migration.
 
 use anyhow::{Context as _, Result, ensure};
+use epochwall_client::local::Detachment;
 use epochwall_hypervisor::{Firewall, NicPort, Placement, VmNetwork};
 
 use crate::mock::{SOURCE, TARGET, Testbed, World};
@@ -28,14 +29,20 @@ impl Firewall for Testbed {
         self.call_firewall(false, |world| Ok(world.network.clone())).await
     }
 
-    async fn list_source_ports(&self) -> Vec<NicPort> {
-        self.world.lock().network.source_nics.clone()
+    async fn list_source_ports(&self) -> Result<Vec<NicPort>> {
+        Ok(self.world.lock().network.source_nics.clone())
     }
 
-    async fn find_dead_target_port(&self, expected: &[NicPort]) -> Option<String> {
+    async fn list_source_detachments(&self) -> Option<Vec<Detachment>> {
+        let was_queue_started = self.world.lock().was_detached_queue_started?;
+        Some(vec![Detachment { vhost_user: "/port".into(), was_queue_started }])
+    }
+
+    async fn find_dead_target_port(&self, expected: &[NicPort]) -> Result<Option<String>> {
         let world = self.world.lock();
-        (world.is_target_port_dead || expected.iter().any(|port| !port.is_among(&world.network.target_nics)))
-            .then(|| "the port is disconnected".to_owned())
+        ensure!(!world.is_port_list_stalled, "the target agent has not listed the ports");
+        Ok((world.is_target_port_dead || expected.iter().any(|port| !port.is_among(&world.network.target_nics)))
+            .then(|| "the port is disconnected".to_owned()))
     }
 
     async fn check_source_agent(&self) -> Result<()> {

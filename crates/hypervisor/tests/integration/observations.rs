@@ -12,7 +12,7 @@ const CONNECTED: &str = "unix:/port,server=on";
 const DISCONNECTED: &str = "disconnected:unix:/port,server=on";
 
 /// Starts a migration, and kills its driver during the copy, which then waits.
-async fn start_unobserved_copy(testbed: &Testbed) {
+pub async fn start_unobserved_copy(testbed: &Testbed) {
     testbed.world.lock().remaining_pass_count = usize::MAX;
     let crash_driver = async {
         while testbed.world.lock().copies[SOURCE].migration_status != "active" {
@@ -235,5 +235,32 @@ fn capabilities_end_as_they_were_after_a_crash_at_any_step() {
                 });
             }
         }
+    }
+}
+
+#[test]
+fn detachment_reveals_a_link_change_after_the_last_sample() {
+    for was_up in [false, true] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            testbed.world.lock().copies[SOURCE].is_link_up = was_up;
+            let change_link_and_detach = async {
+                while testbed.world.lock().copies[SOURCE].tag.is_none() {
+                    tokio::task::yield_now().await;
+                }
+                let mut world = testbed.world.lock();
+                world.was_detached_queue_started = Some(!was_up);
+                (world.copies[SOURCE].is_link_up, world.copies[SOURCE].chardev_filenames[0]) = (false, DISCONNECTED);
+            };
+            let mut result = tokio::join!(testbed.run_driver_once(), change_link_and_detach).0.unwrap();
+            if was_up {
+                assert!(format!("{:#}", result.unwrap_err()).contains("--link-state down"));
+                assert_eq!(get_run_states(&testbed), ["postmigrate", "paused"]);
+                testbed.world.lock().options.link_setting = Some(LinkSetting::Down);
+                result = testbed.run_driver_once().await.unwrap();
+            }
+            result.unwrap();
+            assert_eq!(testbed.world.lock().copies[TARGET].is_link_up, !was_up);
+        });
     }
 }

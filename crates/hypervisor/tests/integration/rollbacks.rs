@@ -6,6 +6,7 @@ use epochwall_hypervisor::{Placement, RunState};
 
 use crate::faults::run_test;
 use crate::mock::{EPOCH, Fault, SOURCE, TARGET, Testbed};
+use crate::observations::start_unobserved_copy;
 use crate::tags::{create_port, get_run_states, start_after_copy};
 
 fn start_with_partitioned_target() -> Testbed {
@@ -146,5 +147,55 @@ fn target_port_of_a_removed_nic_is_not_required() {
         };
         let (result, ()) = tokio::join!(testbed.run_driver(), detach_port);
         assert_eq!(result.unwrap().unwrap(), EPOCH);
+    });
+}
+
+#[test]
+fn target_that_does_not_list_its_ports_gets_no_vm() {
+    run_test(async {
+        let testbed = Testbed::start(&[]);
+        testbed.world.lock().is_port_list_stalled = true;
+        let error = testbed.run_driver().await.unwrap().unwrap_err();
+        assert_eq!(format!("{error:#}"), "the VM runs on its source: the target agent has not listed the ports");
+        assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+    });
+}
+
+#[test]
+fn repeat_requires_the_ports_that_the_first_run_has_checked() {
+    for target_nics in [vec![], vec![create_port(None, "tap9")]] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            testbed.world.lock().network.source_nics = vec![create_port(None, "tap0")];
+            testbed.world.lock().network.target_nics = vec![create_port(None, "tap0")];
+            start_unobserved_copy(&testbed).await;
+            {
+                let mut world = testbed.world.lock();
+                (world.network.source_nics, world.network.target_nics) = (Vec::new(), target_nics);
+                world.remaining_pass_count = 1;
+            }
+            let error = testbed.run_driver().await.unwrap().unwrap_err();
+            assert_eq!(format!("{error:#}"), "the VM runs on its source: the port is disconnected");
+        });
+    }
+}
+
+#[test]
+fn port_that_fails_after_the_handoff_fails_the_command_and_its_repeat() {
+    run_test(async {
+        let testbed = Testbed::start(&[]);
+        let disconnect_port = async {
+            while testbed.world.lock().open_gate != Some(TARGET) {
+                tokio::task::yield_now().await;
+            }
+            testbed.world.lock().is_target_port_dead = true;
+        };
+        let (first_result, ()) = tokio::join!(testbed.run_driver(), disconnect_port);
+        for result in [first_result, testbed.run_driver().await] {
+            assert!(result.unwrap().unwrap_err().to_string().contains("its network is not confirmed"));
+            assert_eq!(get_run_states(&testbed), ["exited", "running"]);
+        }
+        testbed.world.lock().is_target_port_dead = false;
+        assert_eq!(testbed.run_driver().await.unwrap().unwrap(), EPOCH);
     });
 }

@@ -50,6 +50,9 @@ pub enum HostQuery {
     /// The API's `Vec<VmPreview>`, for those of `gates` that the host has and judges within `timeout`. `change` is an encoded
     /// [`PreviewedChange`].
     Preview { change: Bytes, gates: Vec<GateSelector>, timeout: Duration },
+    /// A `bool`: whether the hypervisor can still move `vm` under the staged `epoch`, or has moved it. The host asks it to
+    /// cancel that copy. From feature level 5.
+    RequestAbort { vm: Id, epoch: Epoch },
 }
 
 /// Of an encoded [`PreviewedChange`].

@@ -103,3 +103,45 @@ fn arrival_cuts_over_a_migration_whose_source_was_recovered() {
         scenario.wait_for_gate(millis(500), target);
     });
 }
+
+#[test]
+fn arrival_that_a_released_source_reports_is_a_cutover() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        report_outcome(scenario, source, epoch, true);
+        scenario.wait(millis(200));
+        assert_eq!((find_decision(scenario), find_host(scenario, "vm")), (Some(Decision::Cutover), Some(target)));
+    });
+}
+
+#[test]
+fn abort_is_overruled_only_by_both_hosts() {
+    for is_source_first in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target) = (scenario.source, scenario.target);
+            let epoch = scenario.stage(target);
+            scenario.finish(epoch, Decision::Abort);
+            let [first, second] = if is_source_first { [source, target] } else { [target, source] };
+            for (host, expected) in [(scenario.third, source), (first, source), (second, target)] {
+                report_outcome(scenario, host, epoch, true);
+                scenario.wait(millis(500));
+                assert_eq!(find_host(scenario, "vm"), Some(expected));
+            }
+        });
+    }
+}
+
+#[test]
+fn placement_after_an_abort_is_not_overruled() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+        let epoch = scenario.stage(target);
+        scenario.finish(epoch, Decision::Abort);
+        scenario.place("vm", third);
+        [source, target].into_iter().for_each(|host| report_outcome(scenario, host, epoch, true));
+        scenario.wait(millis(500));
+        assert_eq!(find_host(scenario, "vm"), Some(third));
+    });
+}

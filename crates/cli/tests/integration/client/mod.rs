@@ -39,6 +39,7 @@ mod restore_review;
 mod restrictions;
 mod revocations;
 mod roles;
+mod running_copies;
 mod skipped_writes;
 mod source_revisions;
 mod stale_nodes;

@@ -115,6 +115,11 @@ impl VhostUserDevice {
         self.connection.is_none().then(|| format!("{}: {reason}", self.path.display()))
     }
 
+    /// Returns whether the front end has started the transmit queue, or `None` without a front end.
+    pub(super) fn is_queue_started(&self) -> Option<bool> {
+        self.connection.as_ref().map(|connection| connection.lock_backend().get_transmit_kick().is_some())
+    }
+
     pub(super) fn set_watcher(&mut self, watcher: Option<Watcher>) -> io::Result<()> {
         self.unwatch_descriptors();
         self.watcher = watcher;
