@@ -96,6 +96,7 @@ impl FinalViewFile {
     }
 }
 
+#[allow(clippy::disallowed_methods, reason = "it runs on a blocking thread")]
 fn write_record(path: &Path, clock_id: &LeaseClockId, record: &Record) -> anyhow::Result<()> {
     if record.1.is_empty() && !path.exists() {
         return Ok(());

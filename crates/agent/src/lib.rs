@@ -1,6 +1,9 @@
 //! Runs the [agent state machine](epochwall_agent_core) on sockets, and enforces its gates in the datapath.
 //!
 //! One thread handles every link, so that an update goes from the socket to the workers and back without a wake-up.
+//! That thread also renews the lease, so `clippy.toml` bans blocking calls, and each exception says why it delays no renewal.
+
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
 
 mod actions;
 mod checked_file;
@@ -96,6 +99,7 @@ impl AgentNodeConfig {
 
 /// A directory that only release 0.1 has used has no file, and its host knows of no set. A new directory gets an empty
 /// file, which holds no record, because its host may have lost one.
+#[allow(clippy::disallowed_methods, reason = "it precedes the session, or the commit point of a takeover")]
 fn open_record_file(data_directory: &Path, lock: &DirectoryLock) -> RecordFile {
     let path = data_directory.join("witnesses.json");
     let file = RecordFile::open(path.clone());

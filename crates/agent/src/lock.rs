@@ -1,5 +1,7 @@
 //! The lock that an agent holds for life, and the session secrets with which its successor proves it gone.
 
+#![allow(clippy::disallowed_methods, reason = "the reads precede the first renewal, and another thread writes")]
+
 use std::fs::{self, File, TryLockError};
 use std::io::Read;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};

@@ -10,6 +10,8 @@
 //! follows while a record may be ahead of it. So the next process notices a runtime directory that has lost its record, and
 //! from then on writes each position to the file.
 
+#![allow(clippy::disallowed_methods, reason = "the reads precede the first renewal, and another thread writes")]
+
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};

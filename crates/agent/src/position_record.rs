@@ -4,6 +4,8 @@
 //! record has two slots and the number of the valid one, which is stored last. So a process that is killed between two
 //! stores leaves its previous position.
 
+#![allow(clippy::disallowed_methods, reason = "the file is in a tmpfs")]
+
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};

@@ -1,5 +1,7 @@
 //! Imports the connection tables that earlier processes left. The state machine then decides which VM gets each.
 
+#![allow(clippy::disallowed_methods, reason = "it precedes the session")]
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;

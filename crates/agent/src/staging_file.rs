@@ -49,6 +49,7 @@ impl StagingFile {
             while receiver.changed().await.is_ok() {
                 let (path, content) = (path.clone(), (boot_id.clone(), receiver.borrow_and_update().clone()));
                 // A removal also succeeds on a full disk.
+                #[allow(clippy::disallowed_methods, reason = "it runs on a blocking thread")]
                 let replace_file = move || {
                     if let Err(error) = std::fs::remove_file(&path)
                         && error.kind() != ErrorKind::NotFound

@@ -6,6 +6,8 @@
 //! Every labeled table has a file, so a VM whose file is missing has lost its connections.
 //! A marker beside the files says that none is missing, which matters for a guest that the store does not know.
 
+#![allow(clippy::disallowed_methods, reason = "while a gate is open, the event thread uses only the tmpfs")]
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
@@ -143,17 +145,27 @@ impl TableFiles {
             .flat_map(|path| list_paths(path))
     }
 
-    /// Call this after the tables of [`Self::list_table_files`] have their labels, and so their own files.
+    /// Call this after the tables of [`Self::list_table_files`] have their labels, and so their own files. It blocks.
     pub fn replace_earlier_directories(&self, data_directory: &Path) {
-        if let Some(parent) = self.runtime_directory.as_deref().and_then(Path::parent)
-            && let Err(error) = fs::write(data_directory.join(RUNTIME_RECORD_NAME), parent.as_os_str().as_bytes())
-        {
-            tracing::warn!(%error, "cannot record --runtime-directory; a start with another one will not find the tables");
+        self.replace_runtime_directories(data_directory)();
+        remove_directories(data_directory, SAVED_DIRECTORY_PREFIX);
+    }
+
+    /// Removes the earlier runtime directories. Returns the job that updates `data_directory`, and so can block.
+    pub fn replace_runtime_directories(&self, data_directory: &Path) -> impl FnOnce() + use<> {
+        self.earlier_directories.iter().for_each(|path| drop(fs::remove_dir_all(path)));
+        let parent = self.runtime_directory.as_deref().and_then(Path::parent);
+        let (record, data_directory) =
+            (parent.map(|path| path.as_os_str().as_bytes().to_vec()), data_directory.to_owned());
+        move || {
+            let path = data_directory.join(RUNTIME_RECORD_NAME);
+            if let Some(record) = record.filter(|record| fs::read(&path).ok().as_ref() != Some(record))
+                && let Err(error) = fs::write(path, record)
+            {
+                tracing::warn!(%error, "cannot record --runtime-directory; a start with another one will not find the tables");
+            }
+            remove_directories(&data_directory, RELEASED_RULES_PREFIX);
         }
-        let prefixes = [SAVED_DIRECTORY_PREFIX, RELEASED_RULES_PREFIX];
-        let is_saved_directory = |path: &PathBuf| prefixes.iter().any(|prefix| get_file_name(path).starts_with(prefix));
-        let paths = list_paths(data_directory).filter(is_saved_directory).chain(self.earlier_directories.clone());
-        paths.for_each(|path| drop(fs::remove_dir_all(path)));
     }
 
     fn get_labeled_path(&self, vm: &Id) -> Option<PathBuf> {
@@ -176,6 +188,11 @@ impl TableFiles {
 
 fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn remove_directories(parent: &Path, prefix: &str) {
+    let paths = list_paths(parent).filter(|path| get_file_name(path).starts_with(prefix));
+    paths.for_each(|path| drop(fs::remove_dir_all(path)));
 }
 
 fn get_file_name(path: &Path) -> &str {

@@ -196,7 +196,7 @@ impl AgentNode {
         defect: &Defect,
     ) -> Result<()> {
         match *defect {
-            Defect::OutdatedName => self.ports.write_record(file, id, Some(inspection.record.clone()))?,
+            Defect::OutdatedName => self.ports.write_record(file, id, Some(inspection.record.clone())).await?,
             Defect::UnboundSocket => {
                 detach_devices(&self.datapath, id).await;
                 self.start_port_retries();

@@ -88,10 +88,10 @@ impl PortSides {
         if let [Some(tap_index), Some(uplink_index)] = sides.get_interface_indexes() {
             ensure!(tap_index != uplink_index, "tap and uplink are both {}", tap.unwrap_or_default());
         }
-        if let Some(path) = guest_socket
-            .filter(|&path| uplink_socket.or(server_socket).is_some_and(|other| is_same_socket(path, other)))
-        {
-            bail!("vhost_user and uplink_vhost_user are both {}", path.display());
+        if let Some((path, other_path)) = guest_socket.zip(uplink_socket.or(server_socket)) {
+            let [first, second] = [path, other_path].map(Path::to_owned);
+            let is_same = run_blocking(move || is_same_socket(&first, &second)).await;
+            ensure!(!is_same, "vhost_user and uplink_vhost_user are both {}", path.display());
         }
         Ok(sides)
     }
@@ -213,6 +213,7 @@ fn describe_error(error: io::Error) -> anyhow::Error {
 }
 
 /// Whether two paths lead to one socket, which need not exist yet.
+#[allow(clippy::disallowed_methods, reason = "it runs on a blocking thread")]
 pub(super) fn is_same_socket(first: &Path, second: &Path) -> bool {
     let [first_inode, second_inode] =
         [first, second].map(|path| fs::metadata(path).map(|file| (file.dev(), file.ino())));
@@ -223,6 +224,7 @@ pub(super) fn is_same_socket(first: &Path, second: &Path) -> bool {
 }
 
 /// Unlike `fs::canonicalize`, this accepts a path whose last target is missing.
+#[allow(clippy::disallowed_methods, reason = "it runs on a blocking thread")]
 fn resolve_links(path: &Path) -> PathBuf {
     let follow_link = |path: &PathBuf| Some(path.parent()?.join(fs::read_link(path).ok()?));
     let targets = std::iter::successors(Some(path.to_owned()), follow_link);

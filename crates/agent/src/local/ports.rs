@@ -59,6 +59,7 @@ impl PortRecord {
         self.spec.vhost_user.iter().chain(&self.spec.uplink_vhost_user).chain(&self.spec.uplink_vhost_user_server)
     }
 
+    /// It blocks.
     fn shares_side_with(&self, other: &Self) -> bool {
         self.interface_indexes.iter().any(|index| index.is_some() && other.interface_indexes.contains(index))
             || self.iter_sockets().any(|path| other.iter_sockets().any(|other_path| is_same_socket(other_path, path)))
@@ -93,7 +94,7 @@ pub(super) struct PortFile {
 
 pub(crate) struct PortRegistry {
     /// Has [`FILE_NAME`] or [`CACHED_FILE_NAME`].
-    path: parking_lot::Mutex<PathBuf>,
+    path: Arc<parking_lot::Mutex<PathBuf>>,
     /// Held throughout each change.
     pub(super) file: Mutex<PortFile>,
     /// A copy of `file` for readers that must not wait for a change.
@@ -105,6 +106,7 @@ pub(crate) struct PortRegistry {
 }
 
 impl PortRegistry {
+    #[allow(clippy::disallowed_methods, reason = "it precedes the session, or the commit point of a takeover")]
     pub fn load(data_directory: &FilePath, boot_id: &str) -> anyhow::Result<Self> {
         let mut path = data_directory.join(FILE_NAME);
         let mut content = fs::read(&path);
@@ -128,7 +130,7 @@ impl PortRegistry {
         }
         let published_file = Arc::new(file.clone()).into();
         Ok(Self {
-            path: path.into(),
+            path: Arc::new(path.into()),
             file: Mutex::new(file),
             published_file,
             detached_ports: Default::default(),
@@ -137,24 +139,15 @@ impl PortRegistry {
         })
     }
 
-    /// Renames the file, so that release 0.3 can or cannot read it. A crash leaves one of the two forms.
-    pub(super) fn set_released_agents_refused(&self, is_refused: bool) -> anyhow::Result<()> {
-        let mut path = self.path.lock();
-        let next_path = path.with_file_name(if is_refused { CACHED_FILE_NAME } else { FILE_NAME });
-        let link_path = next_path.with_extension("link");
-        let result = if *path == next_path {
-            Ok(())
-        } else if is_refused {
-            let _ = fs::remove_file(&link_path);
-            fs::copy(&*path, &next_path)
-                .and_then(|_| symlink(FilePath::new(CACHED_FILE_NAME).join(REFUSAL_NAME), &link_path))
-                .and_then(|()| fs::rename(&link_path, &*path))
-        } else {
-            fs::rename(&*path, &next_path)
-        };
-        result.with_context(|| format!("cannot move {} to {}", path.display(), next_path.display()))?;
-        *path = next_path;
-        Ok(())
+    /// Returns the job that renames the file, so that release 0.3 can or cannot read it. It blocks unless the file has that form.
+    pub(super) fn create_renaming_job(&self, is_refused: bool) -> impl FnOnce() -> anyhow::Result<()> + use<> {
+        let path = self.path.clone();
+        move || set_released_agents_refused(&mut path.lock(), is_refused)
+    }
+
+    /// Waits for the current change, whose write a successor could miss. No other starts until the result is dropped.
+    pub async fn suspend_changes(&self) -> impl Sized {
+        self.file.lock().await
     }
 
     pub(super) fn get_published_file(&self) -> Arc<PortFile> {
@@ -173,8 +166,10 @@ impl PortRegistry {
     async fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, id: &PortId) -> anyhow::Result<()> {
         let own_socket =
             datapath.get_port_status(id).and_then(|_| file.ports.get(id)?.spec.uplink_vhost_user_server.clone());
-        self.write_record(file, id, None)?;
-        own_socket.iter().for_each(|path| _ = fs::remove_file(path));
+        self.write_record(file, id, None).await?;
+        if let Some(path) = own_socket {
+            let _ = tokio::fs::remove_file(path).await;
+        }
         adoption::record_detachment(datapath, id);
         self.supervision.lock().limit_faults.remove(id);
         self.detached_ports.lock().extend(datapath.has_probe_port().then(|| id.clone()));
@@ -182,8 +177,8 @@ impl PortRegistry {
         Ok(())
     }
 
-    /// Changes `file` only if the change was written.
-    pub(super) fn write_record(
+    /// Changes `file` only if the change was written. It is not cancel-safe.
+    pub(super) async fn write_record(
         &self,
         file: &mut PortFile,
         id: &PortId,
@@ -193,15 +188,39 @@ impl PortRegistry {
         changed.ports.remove(id);
         changed.failures.remove(id);
         changed.ports.extend(record.map(|record| (id.clone(), record)));
-        let path = self.path.lock();
-        let temporary_path = path.with_extension("new");
-        let result = fs::write(&temporary_path, serde_json::to_vec(&changed)?);
-        let result = result.and_then(|()| fs::rename(&temporary_path, &*path));
-        result.with_context(|| format!("cannot write {}", path.display()))?;
+        let (path, bytes) = (self.path.clone(), serde_json::to_vec(&changed)?);
+        run_blocking(move || replace_file(&path.lock(), &bytes)).await?;
         *file = changed;
         self.publish_file(file);
         Ok(())
     }
+}
+
+#[allow(clippy::disallowed_methods, reason = "it runs on a blocking thread")]
+fn replace_file(path: &FilePath, bytes: &[u8]) -> anyhow::Result<()> {
+    let temporary_path = path.with_extension("new");
+    let result = fs::write(&temporary_path, bytes).and_then(|()| fs::rename(&temporary_path, path));
+    result.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A crash leaves one of the two forms.
+#[allow(clippy::disallowed_methods, reason = "it runs on a blocking thread while a port forwards")]
+fn set_released_agents_refused(path: &mut PathBuf, is_refused: bool) -> anyhow::Result<()> {
+    let next_path = path.with_file_name(if is_refused { CACHED_FILE_NAME } else { FILE_NAME });
+    let link_path = next_path.with_extension("link");
+    let result = if *path == next_path {
+        Ok(())
+    } else if is_refused {
+        let _ = fs::remove_file(&link_path);
+        fs::copy(&*path, &next_path)
+            .and_then(|_| symlink(FilePath::new(CACHED_FILE_NAME).join(REFUSAL_NAME), &link_path))
+            .and_then(|()| fs::rename(&link_path, &*path))
+    } else {
+        fs::rename(&*path, &next_path)
+    };
+    result.with_context(|| format!("cannot move {} to {}", path.display(), next_path.display()))?;
+    *path = next_path;
+    Ok(())
 }
 
 pub(super) fn attach_devices(datapath: &Datapath, id: &PortId, devices: PortDevices) -> io::Result<()> {
@@ -239,8 +258,10 @@ impl AgentNode {
         let sides = PortSides::inspect(&spec, &[]).await?;
         let accepts_member = spec.uplink.as_ref().is_some_and(|uplink| self.is_plugged_port(id, uplink));
         let record = PortRecord::new(spec, &sides);
-        let mut other_ports = file.ports.iter().filter(|(other_id, _)| *other_id != id);
-        if let Some((other_id, other)) = other_ports.find(|(_, other)| other.shares_side_with(&record)) {
+        let (mut other_ports, own_record) = (file.ports.clone(), record.clone());
+        other_ports.remove(id);
+        let find_sharing_port = move || other_ports.into_iter().find(|(_, other)| other.shares_side_with(&own_record));
+        if let Some((other_id, other)) = run_blocking(find_sharing_port).await {
             bail!("VM {other_id} has {}; ports cannot share one", other.format_sides());
         }
         let existing = file.ports.get(id).cloned();
@@ -271,7 +292,7 @@ impl AgentNode {
         }
         let attach = async {
             self.connect_sides(id, &sides).await?;
-            let result = ports.write_record(file, id, Some(record));
+            let result = ports.write_record(file, id, Some(record)).await;
             if result.is_err() {
                 detach_devices(datapath, id).await;
             }
@@ -395,6 +416,21 @@ pub(super) async fn attach_port(
     Path(id): Path<PortId>,
     Json(spec): Json<PortSpec>,
 ) -> Result<Json<Port>> {
+    run_to_completion(run_attachment(node, id, spec)).await
+}
+
+pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) -> Result<Json<Port>> {
+    run_to_completion(run_detachment(node, id)).await
+}
+
+/// A client that disconnects during a write of the port file must not leave the file and the datapath different.
+async fn run_to_completion(command: impl Future<Output = Result<Json<Port>>> + Send + 'static) -> Result<Json<Port>> {
+    tokio::spawn(command)
+        .await
+        .map_err(|error| LocalError::new(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
+}
+
+async fn run_attachment(node: Arc<AgentNode>, id: PortId, spec: PortSpec) -> Result<Json<Port>> {
     if spec.tap.is_some() || spec.uplink.is_some() {
         node.start_port_supervision().map_err(describe_refusal)?;
     }
@@ -417,7 +453,7 @@ pub(super) async fn attach_port(
     Ok(Json(port))
 }
 
-pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) -> Result<Json<Port>> {
+async fn run_detachment(node: Arc<AgentNode>, id: PortId) -> Result<Json<Port>> {
     let mut file = node.ports.file.lock().await;
     let port = describe_recorded_port(&node, &id).await?;
     let record = file.ports[&id].clone();
@@ -449,16 +485,31 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn release_0_3_cannot_read_the_ports_while_it_is_refused_and_this_release_can() {
+    #[tokio::test]
+    async fn other_tasks_run_while_a_write_of_the_port_file_is_stalled() {
+        let (directory, id) = (tempfile::tempdir().unwrap(), "vm".parse().unwrap());
+        let registry = PortRegistry::load(directory.path(), "boot").unwrap();
+        // A writer of a FIFO blocks until it has a reader.
+        let path = directory.path().join(FILE_NAME).with_extension("new");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let reader = std::thread::spawn(move || (receiver.recv_timeout(Duration::from_secs(120)), fs::read(path)));
+        let mut file = registry.file.lock().await;
+        let (result, _) = tokio::join!(biased; registry.write_record(&mut file, &id, None), async { sender.send(()) });
+        result.unwrap();
+        reader.join().unwrap().0.expect("the write blocked the event thread");
+    }
+
+    #[tokio::test]
+    async fn release_0_3_cannot_read_the_ports_while_it_is_refused_and_this_release_can() {
         let directory = tempfile::tempdir().unwrap();
         let (id, spec): (PortId, _) = ("vm".parse().unwrap(), serde_json::json!({"tap": "a", "uplink": "b"}));
         let record = PortRecord { spec: serde_json::from_value(spec).unwrap(), interface_indexes: [Some(2), Some(3)] };
         let load_registry = || PortRegistry::load(directory.path(), "boot").unwrap();
         let registry = load_registry();
-        registry.write_record(&mut registry.file.blocking_lock(), &id, Some(record)).unwrap();
+        registry.write_record(&mut *registry.file.lock().await, &id, Some(record)).await.unwrap();
         for is_refused in [true, true, false, false, true] {
-            load_registry().set_released_agents_refused(is_refused).unwrap();
+            load_registry().create_renaming_job(is_refused)().unwrap();
             // That release starts unless the read fails in another way than with `NotFound`.
             let error = fs::read(directory.path().join(FILE_NAME)).err().map(|error| error.kind());
             assert_eq!(error, is_refused.then_some(io::ErrorKind::NotADirectory));

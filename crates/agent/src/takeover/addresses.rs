@@ -54,6 +54,7 @@ pub(super) fn resolve_witnesses<'a>(
     }
 }
 
+#[allow(clippy::disallowed_methods, reason = "it precedes the commit point")]
 fn wait_for_lookups(names: &[Name], timeout: Duration) {
     let deadline = Instant::now() + timeout;
     names.iter().for_each(|name| name.wait_for_lookup(deadline.saturating_duration_since(Instant::now())));

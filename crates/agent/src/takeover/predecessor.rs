@@ -62,6 +62,7 @@ impl SuccessorLauncher {
 }
 
 /// Prefers `invoked_path`, whose symbolic links an upgrade may replace. A link of the kernel's would keep naming the old file.
+#[allow(clippy::disallowed_methods, reason = "it precedes the session, or the commit point of a takeover")]
 fn select_executable(invoked_path: &Path, resolved_path: PathBuf) -> PathBuf {
     let is_installed = |path: &PathBuf| {
         !path.starts_with("/proc")
@@ -78,6 +79,7 @@ impl AgentNode {
         let mut command = Command::new(&self.launcher.executable);
         command.args(std::env::args_os().skip(1)).env(TAKE_OVER_VARIABLE, "true").kill_on_drop(true);
         // The call returns only once the binary has been read.
+        #[allow(clippy::disallowed_methods, reason = "it runs on a blocking thread")]
         let child = tokio::task::spawn_blocking(move || command.spawn()).await?;
         let mut child = child.with_context(|| format!("cannot run {}", self.launcher.executable.display()))?;
         let status = tokio::time::timeout(SUCCESSOR_TIMEOUT, child.wait()).await;
@@ -132,7 +134,7 @@ impl AgentNode {
         } else {
             channel.send_message(&Answer::Accepted { format_version: FORMAT_VERSION })?;
             // No other task may run between the return of this call and the end of the takeover.
-            let (mut channel, saved) = self.preload_rules(channel).await?;
+            let (mut channel, saved, _port_lock) = self.preload_rules(channel).await?;
             let core = self.core.lock();
             // The exports have consumed changes that the targets of staged migrations still need.
             self.send_state(&core, saved, &mut channel)
@@ -155,17 +157,22 @@ impl AgentNode {
         if remaining_lease.is_zero() { UNLEASED_TIMEOUT } else { remaining_lease / 2 }
     }
 
-    /// Returns the present state, which is resumable, without its rules.
-    async fn preload_rules(&self, mut channel: Channel) -> Result<(Channel, SavedAgent)> {
+    /// Returns the present state, which is resumable, without its rules, and the lock that suspends the port commands.
+    async fn preload_rules(&self, mut channel: Channel) -> Result<(Channel, SavedAgent, impl Sized)> {
         let (start, mut sent_rules) = (Instant::now(), SentRules::default());
         loop {
-            let wait_for_state = self.wait_until(|agent, _| agent.is_resumable().then(|| agent.save()));
+            let wait_for_state = async {
+                let port_lock = self.ports.suspend_changes().await;
+                (self.wait_until(|agent, _| agent.is_resumable().then(|| agent.save())).await, port_lock)
+            };
             let saved = tokio::time::timeout(RESUMABLE_TIMEOUT, wait_for_state).await;
             channel.set_timeout(self.compute_blocking_timeout());
-            let Some(mut saved) = saved.ok().filter(|_| !self.is_stopping()) else {
+            let Some((mut saved, port_lock)) = saved.ok().filter(|_| !self.is_stopping()) else {
                 let reason = match self.is_stopping() {
                     true => "it is stopping".to_owned(),
-                    false => format!("a rule change or a handoff was in progress for {RESUMABLE_TIMEOUT:?}; try again"),
+                    false => format!(
+                        "a rule change, a handoff or a port command was in progress for {RESUMABLE_TIMEOUT:?}; try again"
+                    ),
                 };
                 channel.send_message(&Preload::Refuse(reason.clone()))?;
                 bail!(reason);
@@ -173,8 +180,9 @@ impl AgentNode {
             let round = sent_rules.take_round(&mut saved);
             if count_rules(&round) <= FINAL_ROUND_RULE_LIMIT || start.elapsed() >= PRELOAD_PERIOD {
                 channel.send_message(&Preload::Finish(round))?;
-                return Ok((channel, saved));
+                return Ok((channel, saved, port_lock));
             }
+            drop(port_lock);
             channel.set_timeout(ROUND_TIMEOUT);
             let send_round = move || {
                 channel.send_message(&Preload::Continue(round))?;

@@ -158,12 +158,18 @@ impl AgentNode {
         }
         tracing::info!(load_us, pause_us, "took over from the previous process");
         node.update(|_, _| ());
-        // A predecessor of an earlier release passes on no table that it has yet to restore.
-        node.restore_tables();
-        node.core.lock().write_complete_marker();
+        node.replace_table_files();
         node.spawn_tasks();
         node.serve_local_sockets();
         Ok(Takeover::Complete { node, listen_address })
+    }
+
+    /// The predecessor has passed on every table, and each now has a file of this process.
+    fn replace_table_files(&self) {
+        let core = self.core.lock();
+        tokio::task::spawn_blocking(core.table_files.replace_runtime_directories(&self.data_directory));
+        core.remove_unused_table_files();
+        core.write_complete_marker();
     }
 
     /// Call this before the first report or renewal. Those claim the newest rules, so a slot that may follow older ones must be

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::spawn_blocking;
 
-use self::record::{Attachments, read_attachments, write_attachments};
+use self::record::{Attachments, create_writing_job, read_attachments};
 use super::ports::{PortFile, PortRecord};
 use crate::descriptor_store::{list_inherited_maps, remove_map, store_map};
 use crate::{AgentNode, DirectoryLock};
@@ -53,7 +53,7 @@ impl InheritedCaches {
         lock.write_secrets(Vec::new());
         lock.flush_secrets();
         if lock.read_secrets().is_empty() {
-            let _ = write_attachments(lock, &inherited.attachments);
+            let _ = create_writing_job(lock, inherited.attachments.clone())();
         }
         (inherited, Vec::new())
     }
@@ -101,7 +101,11 @@ impl AgentNode {
                 file.ports.get(&id).and_then(PortRecord::get_both_indexes) == Some(attachment.interface_indexes);
             if !has_port || !attachment.is_attached() {
                 cache.deactivate();
-            } else if let Err(error) = self.activate_cache(&id, attachment, cache) {
+                continue;
+            }
+            // It blocks only before a session. A predecessor with a cache has already renamed the file.
+            let result = self.ports.create_renaming_job(true)().inspect_err(|_| cache.deactivate());
+            if let Err(error) = result.and_then(|()| self.activate_cache(&id, attachment, cache)) {
                 tracing::warn!(port = %id, "cannot continue the flow cache: {error:#}");
             }
         }
@@ -109,15 +113,21 @@ impl AgentNode {
     }
 
     fn activate_cache(&self, id: &PortId, attachment: FlowCacheAttachment, cache: FlowCache) -> Result<()> {
-        self.ports.set_released_agents_refused(true).inspect_err(|_| cache.deactivate())?;
         store_map(attachment.map_id, cache.get_descriptor());
         Ok(self.datapath.add_flow_cache(id.clone(), cache)?)
     }
 
     /// Call this once the ports have stopped. Their inactive programs stay attached for the next process.
     pub(crate) fn release_flow_caches(&self) {
-        if let Err(error) = self.ports.set_released_agents_refused(false) {
-            tracing::warn!("release 0.3 will refuse this data directory: {error:#}");
+        self.create_release_job()();
+    }
+
+    fn create_release_job(&self) -> impl FnOnce() + use<> {
+        let rename_file = self.ports.create_renaming_job(false);
+        move || {
+            if let Err(error) = rename_file() {
+                tracing::warn!("release 0.3 will refuse this data directory: {error:#}");
+            }
         }
     }
 
@@ -195,7 +205,8 @@ impl AgentNode {
         ensure!(!uplink.is_tap(), "the uplink is a TAP; use one end of a veth pair");
         let program = spawn_blocking(move || FlowCacheProgram::load(indexes)).await??;
         let attachment = program.get_attachment();
-        self.record_attachment(id, Some(attachment))?;
+        self.record_attachment(id, Some(attachment)).await?;
+        run_blocking(self.ports.create_renaming_job(true)).await?;
         self.activate_cache(id, attachment, spawn_blocking(|| program.attach()).await??)
     }
 
@@ -204,16 +215,20 @@ impl AgentNode {
         self.datapath.remove_flow_cache(id);
         remove_map(attachment.map_id);
         if self.datapath.list_flow_caches().is_empty() {
-            self.release_flow_caches();
+            run_blocking(self.create_release_job()).await;
         }
         spawn_blocking(move || attachment.detach()).await?.context("cannot detach the previous program")?;
-        self.record_attachment(id, None)
+        self.record_attachment(id, None).await
     }
 
-    fn record_attachment(&self, id: &PortId, attachment: Option<FlowCacheAttachment>) -> Result<()> {
-        let mut attachments = self.flow_caches.attachments.lock();
-        attachments.remove(id);
-        attachments.extend(attachment.map(|attachment| (id.clone(), attachment)));
-        write_attachments(&self.resources.lock, &attachments).context("cannot record the flow cache in agent.lock")
+    /// The caller holds the lock of the port file, which orders the writes.
+    async fn record_attachment(&self, id: &PortId, attachment: Option<FlowCacheAttachment>) -> Result<()> {
+        let write_record = {
+            let mut attachments = self.flow_caches.attachments.lock();
+            attachments.remove(id);
+            attachments.extend(attachment.map(|attachment| (id.clone(), attachment)));
+            create_writing_job(&self.resources.lock, attachments.clone())
+        };
+        run_blocking(write_record).await.context("cannot record the flow cache in agent.lock")
     }
 }

@@ -4,6 +4,7 @@
 //! lease, so the record must exist whenever they do.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -26,11 +27,13 @@ struct CacheRecord {
     attachments: Attachments,
 }
 
+#[allow(clippy::disallowed_methods, reason = "procfs has no disk")]
 fn identify_network_namespace() -> io::Result<u64> {
     Ok(std::fs::metadata("/proc/self/ns/net")?.ino())
 }
 
 /// Fails if caches may exist that this process cannot find.
+#[allow(clippy::disallowed_methods, reason = "it precedes the session, or the commit point of a takeover")]
 pub(super) fn read_attachments(lock: &DirectoryLock) -> io::Result<Attachments> {
     let mut header = [[0; 4]; 2];
     lock.file.read_at(header.as_flattened_mut(), RECORD_OFFSET)?;
@@ -53,14 +56,27 @@ pub(super) fn read_attachments(lock: &DirectoryLock) -> io::Result<Attachments> 
     Ok(record.attachments)
 }
 
-pub(super) fn write_attachments(lock: &DirectoryLock, attachments: &Attachments) -> io::Result<()> {
+/// The job blocks.
+pub(super) fn create_writing_job(
+    lock: &DirectoryLock,
+    attachments: Attachments,
+) -> impl FnOnce() -> io::Result<()> + use<> {
+    let (file, boot_id) = (lock.file.clone(), lock.get_boot_id().to_owned());
+    move || write_attachments(&file, boot_id, attachments)
+}
+
+#[allow(clippy::disallowed_methods, reason = "it runs on a blocking thread, or precedes the session")]
+fn write_attachments(file: &File, boot_id: String, attachments: Attachments) -> io::Result<()> {
     let mut bytes = Vec::new();
     if !attachments.is_empty() {
-        let (boot_id, network_namespace) = (lock.get_boot_id().to_owned(), identify_network_namespace()?);
-        bytes = serde_json::to_vec(&CacheRecord { boot_id, network_namespace, attachments: attachments.clone() })?;
+        bytes = serde_json::to_vec(&CacheRecord {
+            boot_id,
+            network_namespace: identify_network_namespace()?,
+            attachments,
+        })?;
     }
     let header = [u32::try_from(bytes.len()).map_err(io::Error::other)?, compute_stable_hash(&bytes)];
-    lock.file.write_all_at(&[header.map(u32::to_le_bytes).as_flattened(), &bytes].concat(), RECORD_OFFSET)
+    file.write_all_at(&[header.map(u32::to_le_bytes).as_flattened(), &bytes].concat(), RECORD_OFFSET)
 }
 
 #[cfg(test)]
@@ -75,13 +91,13 @@ mod tests {
         let attachment = FlowCacheAttachment { interface_indexes: [2, 3], program_id: 4, map_id: 5 };
         let (attachments, secrets) =
             (Attachments::from([("vm/nic".parse().unwrap(), attachment)]), vec![[0xff; _]; 16]);
-        write_attachments(&lock, &attachments).unwrap();
+        create_writing_job(&lock, attachments.clone())().unwrap();
         lock.write_secrets(secrets.clone());
         lock.flush_secrets();
         assert_eq!((read_attachments(&lock).unwrap(), lock.read_secrets()), (attachments, secrets));
         lock.file.write_all_at(b"?", RECORD_OFFSET + 20).unwrap();
         assert!(read_attachments(&lock).is_err());
-        write_attachments(&lock, &Attachments::new()).unwrap();
+        create_writing_job(&lock, Attachments::new())().unwrap();
         assert_eq!(read_attachments(&lock).unwrap(), Attachments::new());
     }
 }
