@@ -43,6 +43,7 @@ const LISTEN_BACKLOG: i32 = 128;
 type NodeState = State<Arc<AgentNode>>;
 
 /// The caller holds the directory's lock, so a socket at `path` is one that a dead agent left.
+#[allow(clippy::disallowed_methods, reason = "it precedes the session")]
 pub(crate) fn bind_private_socket(path: &Path) -> anyhow::Result<UnixListener> {
     let bind_socket = || {
         fs::remove_file(path)
