@@ -128,6 +128,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The kernel's flow cache](flow-cache.md)
 - [The state of ports](port-state.md)
 - [Plugging ports, OVN, and libvirt's bandwidth limits](plugging-ports.md)
+- [Checking a port for as long as it exists](port-supervision.md)
+- [Isolating a TAP from its creation](new-taps.md)
 - [Enforcement times](enforcement-times.md)
 - [TCP inside a tunnel](tunnel-offloads.md)
 - [vhost-user ports](vhost-user.md)
