@@ -16,7 +16,7 @@ The store does not know which gates have opened, but it knows which could. It fo
 | The first epoch of the unbroken series of its grants, and how the guest came then | A table of that series descends from the last gate. If it was not released, it needs no peer's table |
 | The previous host and its last epoch, until a handoff is confirmed | Any other table has a late gap until that one arrives. Without such a host, it has a loss |
 | Since which revision the guest has been there | A later reboot has ended its connections |
-| Whether a restore is reconciled | Until then a placement may be of a running guest. Afterwards a table from before it is the guest's |
+| Whether a restore is recent and not reconciled | A placement may be of a running guest |
 
 A host that has no session when its peer gets the VM sends its saved table under its own epoch. That is an earlier epoch for the peer, so the existing handoff passes only connections, and release 0.4 refuses it.
 
@@ -38,14 +38,12 @@ have ended, the table has them all and no gap. The oracle forgets its guests at 
 - The grant search found [a seventh wrong answer](bugs/bug-lost-table-of-staged-epoch.md) in its first run.
 - The first version refused every delivery from the previous host for an epoch before its last. That also refused the late entries which that host passes on. The bound now ends with its first delivery.
 - A whole loss for each placement after a restore contradicts an older case that has the same inputs. [That gap](bugs/bug-restore-loses-move-of-guest.md) therefore counts only the rules since the restore.
-- `graceful_restarts_during_a_migration_leave_no_gap` stops either agent or both at each step of a cutover, a release and cutover, and an abort: 96 runs, of which none leaves a gap.
+- `graceful_restarts_during_a_migration_leave_no_gap` stops either agent or both at each step of a cutover or an abort, with and without a release, and of a revert: 224 runs. At first 44 left a gap.
+  A target without a session at a revert never delivered its table. And each host awaited the other, since a handoff could not say that it lacks only the receiver's own entries. It now names their epoch.
+- Repeating each handoff, as a real link does, showed a host that went on exporting an old table after a handoff had opened its gate.
+- A finished reconciliation first confirmed every guest of a held restore. The real case still failed: no reconciliation finishes while the sessions are held.
 
 ## What is left
 
-The same search over a release and an abort, and over a cutover and a revert, finds runs that end with a late gap although the table has every connection. Each host then awaits the other:
-
-- The target was stopped from before the handoff until after the abort or revert, and has never forwarded.
-- The source was stopped from before the cutover until after the revert.
-
-A handoff cannot say that its table lacks only the receiver's own entries. A caveat with the epoch of those would let a receiver that has kept them end the gap. It was not built: a wrong one would allow traffic,
-and the gap drops only the flows that a recent revocation makes suspect. `revert_to_a_source_that_missed_the_cutover_keeps_a_needless_gap` shows it.
+Four of those runs end with a late gap although the table has every connection. The source was recovered, and the target was stopped from before the cutover until after its revert. The target never
+sees that cutover's epoch, so it cannot say that its gate stayed closed, and the source cannot tell it from one that has forwarded and died. The same holds for a target that never returns.

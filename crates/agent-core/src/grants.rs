@@ -261,7 +261,11 @@ impl<I: RuleIndex> Agent<I> {
         let Some(vm) = self.vms.get_mut(&handoff.vm).filter(|_| admission == TransferAdmission::Accepted) else {
             return admission;
         };
-        if handoff.caveats.is_outdated && vm.grants.predecessors.get_required(sender).is_some() {
+        let table = &self.table_records[&handoff.vm];
+        let handoff = &table.resolve_caveats(handoff);
+        // An outdated table is only a copy of one that this host has had.
+        let required = vm.grants.predecessors.get_required(sender).filter(|_| handoff.caveats.is_outdated);
+        if required.is_some_and(|required| !table.is_complete_at(required.last_epoch)) {
             let (vm, cause) = (handoff.vm.clone(), LossCause::UnavailableTable);
             self.actions.push_back(AgentAction::RecordLoss { vm, time: now, cause });
         }

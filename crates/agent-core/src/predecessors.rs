@@ -109,11 +109,23 @@ impl Predecessors {
         }
     }
 
+    /// Whether the table is that of a staging whose source has sent no handoff, and still had its grant in the last view.
+    pub fn is_unused_copy(&self) -> bool {
+        self.staged_epoch == Some(self.epoch) && self.hosts.values().any(Option::is_none)
+    }
+
     /// Returns what `receiver` must know of this host's table.
     pub fn compute_caveats(&self, receiver: &Id, now: Time) -> TableCaveats {
         let is_outdated = self.hosts.get(receiver) == Some(&Some(Time::ZERO));
         let deadline = self.get_delivery_deadline().filter(|&deadline| now < deadline && !is_outdated);
         let remaining_time = deadline.map(|deadline| (deadline - now).min(TABLE_DELIVERY_TIMEOUT));
-        TableCaveats { missing_entries: self.staged_epoch.zip(remaining_time), is_outdated }
+        let lacks_only_receiver = self.loss_deadline.is_none() && self.hosts.keys().eq([receiver]);
+        let last_epoch = self.get_required(receiver).map(|required| required.last_epoch);
+        let receiver_epoch = last_epoch.or(self.is_unused_copy().then_some(self.epoch)).filter(|_| lacks_only_receiver);
+        TableCaveats {
+            missing_entries: self.staged_epoch.zip(remaining_time),
+            is_outdated,
+            receiver_epoch: Extension(receiver_epoch),
+        }
     }
 }

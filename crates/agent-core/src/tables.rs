@@ -44,9 +44,9 @@ pub struct TableLabel {
     relay: Option<Delivery>,
     /// This host had the right to forward at `epoch` in its last view of `history`. Release 0.3 does not say.
     is_permitted: Extension<bool, { tags::TABLE_IS_PERMITTED }>,
-    /// The target of a migration that may be undecided, and that this host has not released the VM to.
-    target: Extension<Peer, { tags::TABLE_TARGET }>,
-    /// The source of the migration that has brought the VM, and the time until which a revert to it counts as likely.
+    /// The target and staged epoch of a migration that may be undecided, and that this host has not released the VM to.
+    target: Extension<(Peer, Epoch), { tags::TABLE_TARGET }>,
+    /// The source of the migration to this host, and the time until which an abort or a revert to it counts as likely.
     former_source: Extension<(Peer, Time), { tags::TABLE_FORMER_SOURCE }>,
     /// The table was its guest's at a restore, and has only been staged since. The guest may still run here.
     has_restored_guest: Extension<(), { tags::TABLE_HAS_RESTORED_GUEST }>,
@@ -70,6 +70,13 @@ impl TableLabel {
     /// Whether the table awaits no entries, and provably has not been released to an undecided migration.
     fn lacks_no_peer_entries(&self, now: Time) -> bool {
         self.is_unreleased() && self.get_delivery_deadline().is_none_or(|deadline| now >= deadline)
+    }
+
+    /// Returns the newest epoch that this table has been staged for or released to, or else its own.
+    fn get_next_epoch(&self) -> Epoch {
+        let delivered_epoch = self.delivery.as_ref().map(|delivery| delivery.handoff.epoch);
+        let epochs = [self.target.as_ref().map(|(_, epoch)| *epoch), self.get_undecided_epoch(), delivered_epoch];
+        epochs.into_iter().flatten().fold(self.epoch, Epoch::max)
     }
 
     fn is_unreleased(&self) -> bool {
@@ -152,6 +159,9 @@ pub(super) struct TableState {
     /// forgetting it can only cause a gap.
     #[serde(skip)]
     peer_tables: Option<(Epoch, PeerTables)>,
+    /// See [`ConnectionTableRecord::is_complete_at`].
+    #[serde(skip)]
+    complete_epoch: Option<Epoch>,
 }
 
 impl ConnectionTableRecord {
@@ -167,6 +177,19 @@ impl ConnectionTableRecord {
         self.state.peer_tables.filter(|&(own, _)| own == epoch).map(|(_, peer_tables)| peer_tables)
     }
 
+    /// Whether the table had every flow of its guest, or a loss, before another host could forward at `epoch`.
+    pub fn is_complete_at(&self, epoch: Epoch) -> bool {
+        Some(epoch) <= self.state.complete_epoch
+    }
+
+    /// Returns `handoff` without its missing entries, if those are this table's own.
+    pub fn resolve_caveats(&self, handoff: &Handoff) -> Handoff {
+        let has_entries = handoff.caveats.receiver_epoch.is_some_and(|epoch| self.is_complete_at(epoch));
+        let mut handoff = handoff.clone();
+        handoff.caveats.missing_entries.take_if(|_| has_entries);
+        handoff
+    }
+
     /// Whether the guest may have stayed here since a restore, whatever the restored store says.
     fn may_have_restored_guest(&self, history: HistoryId) -> bool {
         let label = &self.state.label;
@@ -178,7 +201,7 @@ impl ConnectionTableRecord {
     /// returned the VM there.
     fn belongs_to(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
         let TableState { label, is_orphan, .. } = &self.state;
-        let is_only_copy = label.delivery.is_some()
+        let is_only_copy = label.delivery.is_some() && !label.predecessors.is_unused_copy()
             || *is_orphan && own.state != GrantState::Staged
             || *is_orphan && self.may_have_restored_guest(history);
         !self.is_from_other_history(history) && view.find_own_grant(self.epoch).is_some()
@@ -189,11 +212,7 @@ impl ConnectionTableRecord {
     /// Whether a reconciliation has confirmed this table's guest. The backup may lack that VM, or have another with its id.
     fn is_claimed(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
         let label = &self.state.label;
-        let is_confirmed = match resolve_arrival(view, own, Some(self.epoch)).0 {
-            Some(Arrival::Restore) => view.origin.as_ref().is_some_and(|origin| origin.is_reconciled),
-            arrival => arrival == Some(Arrival::Reconciliation),
-        };
-        is_confirmed
+        resolve_arrival(view, own, Some(self.epoch)).0 == Some(Arrival::Reconciliation)
             && self.is_from_other_history(history)
             && label.is_permitted()
             && label.tenant.as_ref() == Some(&view.tenant)
@@ -311,7 +330,8 @@ impl<I: RuleIndex> Agent<I> {
                     record.state.orphan_deadline.get_or_insert(deadline);
                     let label = &mut record.state.label;
                     let former_source = label.former_source.0.clone().filter(|(_, deadline)| now < *deadline);
-                    let next_host = label.target.0.clone().or(former_source.map(|(peer, _)| peer));
+                    let next_host =
+                        label.target.as_ref().map(|(peer, _)| peer.clone()).or(former_source.map(|(peer, _)| peer));
                     let peer = label.source.take().or(next_host.filter(|_| is_first_view));
                     if let Some(peer) = peer.filter(|_| label.history == history && label.delivery.is_none()) {
                         returns.push((
@@ -364,11 +384,11 @@ impl<I: RuleIndex> Agent<I> {
         };
         // The view shows the source of a migration only until its grant is removed.
         let is_arriving = *vm.view.arrival == Some(Arrival::Migration)
-            && (source.is_some()
-                || vm.view.find_own_grant(record.epoch).is_some_and(|own| own.state == GrantState::Pending));
+            && vm.view.find_successor().is_some_and(|successor| successor.epoch == record.epoch);
         let arriving_from = vm.view.grants.first().and_then(|grant| grant.peer.as_ref()).filter(|_| is_arriving);
-        let former_source = (record.state.label.former_source.0.clone().filter(|_| is_same_epoch))
-            .or_else(|| arriving_from.map(|peer| (peer.clone(), now + TABLE_DELIVERY_TIMEOUT)))
+        let former_source = arriving_from
+            .map(|peer| (peer.clone(), now + TABLE_DELIVERY_TIMEOUT))
+            .or_else(|| record.state.label.former_source.0.clone().filter(|_| is_same_epoch))
             .filter(|_| vm.grants.released_epoch < record.epoch && vm.grants.transfer.is_none());
         let label = TableLabel {
             former_source: Extension(former_source),
@@ -390,7 +410,7 @@ impl<I: RuleIndex> Agent<I> {
                 .filter(|_| (is_same_epoch || is_undecided) && vm.grants.permitted_epoch.is_none()),
             is_permitted: Extension::new(vm.grants.permitted_epoch == Some(record.epoch)),
             target: match &vm.grants.transfer {
-                Some(transfer) => Extension(vm.grants.is_staging().then(|| transfer.peer.clone())),
+                Some(transfer) => Extension(vm.grants.is_staging().then(|| (transfer.peer.clone(), transfer.epoch))),
                 None => record.state.label.target.clone(),
             },
             has_restored_guest: Extension(

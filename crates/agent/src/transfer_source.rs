@@ -95,7 +95,8 @@ impl SourceMessage {
             }
             Self::Notice(caveats, tenant_hash) => {
                 let mut payload = [0; 32];
-                postcard::to_slice(&(caveats, tenant_hash), &mut payload).expect("the caveats take at most 27 bytes");
+                let notice = (caveats.missing_entries, caveats.is_outdated, tenant_hash);
+                postcard::to_slice(&notice, &mut payload).expect("the caveats take at most 27 bytes");
                 Self::Chunk(encode_released_notice(payload).into())
             }
             Self::FinalCopyComplete => Self::CopyComplete,

@@ -97,7 +97,7 @@ impl AgentNode {
                 }
                 SourceMessage::Chunk(chunk) => match decode_released_notice(&chunk) {
                     Some(payload) => {
-                        (caveats, tenant_hash) =
+                        (caveats.missing_entries, caveats.is_outdated, tenant_hash) =
                             postcard::from_bytes(&payload).context("the table's caveats are malformed")?;
                         continue;
                     }

@@ -216,6 +216,8 @@ pub struct TableCaveats {
     pub missing_entries: Option<(Epoch, std::time::Duration)>,
     /// The table is a staged copy of the receiver's own, and has never forwarded.
     pub is_outdated: bool,
+    /// The missing entries are only those that the receiver had at this epoch, or has released to it.
+    pub receiver_epoch: Extension<Epoch, { tags::CAVEAT_RECEIVER_EPOCH }>,
 }
 
 /// The relays that agents choose from.

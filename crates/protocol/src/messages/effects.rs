@@ -130,8 +130,6 @@ pub struct GuestOrigin {
     pub previous_host: Option<(Id, Epoch)>,
     /// A restore may have lost the guest's move to this host, so even a placement may be of a running guest.
     pub may_be_running: bool,
-    /// A reconciliation has compared the restored VMs with the guests that the hosts claim under their ids.
-    pub is_reconciled: bool,
 }
 
 /// How a guest comes to a host.

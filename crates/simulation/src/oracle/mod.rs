@@ -23,7 +23,7 @@ use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, Report, SessionKey};
 use epochwall_protocol::{Epoch, Revision, SessionId, Time};
 use epochwall_state::Tables;
-use epochwall_state::command::{Command, Outcome, Request};
+use epochwall_state::command::{Command, LostWrite, Outcome, Request};
 
 pub use self::guests::ConnectionTable;
 use self::guests::Guests;
@@ -109,10 +109,10 @@ impl Oracle {
         if outcome.revision == revision {
             self.guests.record_command(&self.ledger, &request.command, revision);
         }
-        if matches!(request.command, Command::FinishReconciliation) {
-            // The operator has taken each guest for the restored VM with its id.
+        if let Command::ReconcileVm { id, write: LostWrite::Place { .. } } = &request.command {
+            // The operator has taken the host's guest for the restored VM with its id.
             let history = Epoch(self.ledger.history);
-            self.epoch_creations.retain(|(_, epoch), _| *epoch >= history);
+            self.epoch_creations.retain(|(vm, epoch), _| vm != id || *epoch >= history);
         }
         let result = self.ledger.record(revision, request, outcome, now);
         self.record_result(result.map_err(|error| format!("P3: {error}")));

@@ -259,7 +259,7 @@ fn reconciliation_confirms_the_table_of_a_vm_that_was_created_again_on_its_host(
             scenario.restore_with_held_sessions(backup);
             scenario.run_until(TIMEOUT * 2, Cluster::is_log_verified).unwrap();
             if is_reconciled {
-                scenario.accept(Command::FinishReconciliation);
+                reconcile_vm(scenario, source);
             }
             scenario.accept(Command::ReleaseSessions);
             settle_cluster(scenario);
@@ -482,41 +482,42 @@ fn no_series_of_moves_and_faults_opens_an_incomplete_table_without_a_gap() {
     }
 }
 
-/// Each host may be stopped gracefully at each step of one migration.
+/// Stages `vm`, and performs each step while the hosts of its mask are stopped: bit 0 is the source, and bit 1 the target.
+fn check_migration(steps: &[(usize, Option<Step>)], seed: u64) -> Result<(), String> {
+    let mut result = Ok(());
+    run_scenario_once(Config::default(), seed, |scenario| {
+        scenario.stage(scenario.target);
+        for &(stopped_mask, step) in steps {
+            for (bit, host) in [scenario.source, scenario.target].into_iter().enumerate() {
+                let fault = Fault::Stopped(host, Exit::Shutdown);
+                if stopped_mask >> bit & 1 == 1 { scenario.inject(fault) } else { scenario.repair(fault) }
+            }
+            scenario.wait(millis(300));
+            scenario.repeat_handoffs();
+            scenario.wait(millis(300));
+            step.into_iter().for_each(|step| perform_step(scenario, step));
+            scenario.wait(millis(300));
+        }
+        settle_cluster(scenario);
+        result = scenario.oracle.check_complete_table(&parse_id("vm"), scenario.get_time());
+    });
+    result
+}
+
+/// Each host may be stopped gracefully before and at each step of one migration.
 #[test]
 fn graceful_restarts_during_a_migration_leave_no_gap() {
-    let endings: [&[Step]; 3] = [&[Step::Cutover], &[Step::Release, Step::Cutover], &[Step::Abort]];
-    let mut failures = Vec::new();
+    use Step::{Abort, Cutover, Release, Revert};
+    let endings: [&[Step]; 5] = [&[Cutover], &[Release, Cutover], &[Abort], &[Release, Abort], &[Cutover, Revert]];
     for ending in endings {
-        for stopped_sets in 0..4usize.pow(u32::try_from(ending.len()).unwrap() + 1) {
-            run_scenario_once(Config::default(), stopped_sets as u64, |scenario| {
-                let hosts = [scenario.source, scenario.target];
-                scenario.stage(scenario.target);
-                let mut steps = Vec::new();
-                for (index, step) in [Step::PlaceAgain].iter().chain(ending).enumerate() {
-                    for (bit, host) in hosts.into_iter().enumerate() {
-                        let fault = Fault::Stopped(host, Exit::Shutdown);
-                        let is_stopped = stopped_sets >> (2 * index + bit) & 1 == 1;
-                        if is_stopped {
-                            scenario.inject(fault)
-                        } else {
-                            scenario.repair(fault)
-                        }
-                        steps.extend(is_stopped.then(|| format!("without {host} ")));
-                    }
-                    scenario.wait(millis(300));
-                    scenario.repeat_handoffs();
-                    scenario.wait(millis(300));
-                    perform_step(scenario, *step);
-                    steps.push(format!("{step:?}, "));
-                    scenario.wait(millis(300));
-                }
-                settle_cluster(scenario);
-                if let Err(error) = scenario.oracle.check_complete_table(&parse_id("vm"), scenario.get_time()) {
-                    failures.push(format!("{}: {error}", steps.concat()));
-                }
-            });
+        for masks in 0..1 << (2 * ending.len() + 2) {
+            let steps = [None].into_iter().chain(ending.iter().copied().map(Some)).enumerate();
+            let steps = Vec::from_iter(steps.map(|(index, step)| (masks >> (2 * index) & 3, step)));
+            // After a recovery of the source, the cutover gives the target an epoch that it never sees. So it cannot tell the
+            // source that it has not forwarded at that epoch.
+            let has_unseen_epoch = matches!(steps[..], [(1 | 3, None), (2, Some(Cutover)), (2 | 3, Some(Revert))]);
+            let result = check_migration(&steps, masks as u64);
+            assert_eq!(result.is_err(), has_unseen_epoch, "{steps:?}: {result:?}");
         }
     }
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

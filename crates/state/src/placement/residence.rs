@@ -73,14 +73,10 @@ impl Tables {
         self.get_expired_revision() < Some(revision)
     }
 
-    fn is_history_reconciled(&self) -> bool {
-        self.answers.reconciled_history == Some(self.history)
-    }
-
     /// Whether a restore may have lost the move of a guest that can have unexpired flows, and no reconciliation has asked the hosts.
     fn may_lack_moves(&self) -> bool {
         (self.restore_review.is_some() || self.restore.is_some())
-            && !self.is_history_reconciled()
+            && self.answers.reconciled_history != Some(self.history)
             && self.is_recent(Revision(self.history))
     }
 
@@ -93,7 +89,7 @@ impl Tables {
         let Residence { since, previous, .. } = self.get_residence(id, vm)?;
         let previous = previous.filter(|_| self.is_recent(since));
         let previous_host = previous.map(|(host, epoch)| (self.get_host(host).id.clone(), epoch));
-        Some(GuestOrigin { since, previous_host, may_be_running, is_reconciled: self.is_history_reconciled() })
+        Some(GuestOrigin { since, previous_host, may_be_running })
     }
 }
 
