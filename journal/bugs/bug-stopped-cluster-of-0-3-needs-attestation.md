@@ -5,6 +5,7 @@
 - **Cause.** Without marks the start is a recovery, and a log of 0.3 has open witness slots. `check_stored_data.py` kept the marks, and had no witnesses.
 - **Fix.** Release 0.3 installed a set only after [a majority of the hosts](bug-total-rollback-forgets-witness-set.md) had learned of it. So a log that it wrote last needs no attestation once
   a majority of each listed set, every host with a session, and half of all hosts have returned without proving a loss. That is stricter than the recovery of 0.3, which did not wait for every session.
+  A log without hosts still needs the attestation: an independent tester, a model, showed that the first fix let such images acknowledge a revocation beside a cut-off host (`image_of_0_3_hides_cut_off_host`).
 - **Rejected.** A record of the clean stop: 0.3 wrote none, and images are usually taken after a clean stop. The witnesses' own records: they have restarted, and lost entries may have replaced all of them.
   The same rule for open slots at feature level 4: such a leader installs a set without telling any host first.
 - **Tests.** `hosts_that_return_replace_the_attestation_only_for_a_log_from_before_slots`, and `check_stored_data.py`, which now has three witnesses and deletes the marks.

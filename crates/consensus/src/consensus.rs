@@ -351,6 +351,7 @@ async fn run_tasks(
 ) {
     let mut tasks = JoinSet::new();
     tasks.spawn(admission::run_admission(Arc::clone(node)));
+    tasks.spawn(admission::run_generation_queries(Arc::clone(node)));
     tasks.spawn(status::run_status_updates(Arc::clone(node)));
     tasks.spawn(maintenance::run_compaction(Arc::clone(node)));
     tasks.spawn(elections::run_elections(Arc::clone(node)));

@@ -114,6 +114,7 @@ define_tags! {
     VM_DETACHED_EPOCH = 362,
     SOURCE_IS_FROM_TENANT_TOKEN = 363,
     AUDIT_DAILY_ENDS = 364,
+    EXPECTED_SET_VERSIONS = 365,
     // Hypervisors, from 380.
     MIGRATION_OUTCOMES = 380,
 

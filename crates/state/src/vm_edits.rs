@@ -5,6 +5,7 @@ use epochwall_encoding::{Extension, tags};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, MacAddress, NicIdentity, RuleSet, VmIdentity};
 use epochwall_protocol::Revision;
+use epochwall_protocol::content::DependencyId;
 use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::messages::VmSpec;
 use serde::{Deserialize, Serialize};
@@ -151,6 +152,8 @@ pub struct BulkEdit {
     /// The versions that policies and VMs must have before the entry. 0 means that one must not exist.
     pub expected_policy_versions: Vec<(Id, Revision)>,
     pub expected_vm_versions: Vec<(Id, Revision)>,
+    /// The same for address sets. It needs [`LEVEL_5`].
+    pub expected_set_versions: Extension<Vec<(Id, Revision)>, { tags::EXPECTED_SET_VERSIONS }>,
 }
 
 impl State {
@@ -180,6 +183,9 @@ impl State {
         };
         for item in &bulk.expected_policy_versions {
             check_version("policy", item, self.get_policy_version(&item.0))?;
+        }
+        for item in bulk.expected_set_versions.iter().flatten() {
+            check_version("address set", item, self.get_version(&DependencyId::Set(item.0.clone())))?;
         }
         let mut cache = VersionCache::default();
         for item in &bulk.expected_vm_versions {

@@ -19,7 +19,8 @@ from driver.rules import ALLOW_RULE
 def apply_transaction(cluster, rules, source_revision):
     body = {"rules": rules, "source_revision": source_revision}
     transaction = {"writes": [{"method": "PUT", "path": "/v1/policies/acme.web", "body": body}]}
-    return cluster.run_cli("transaction", "apply", "-", input_text=json.dumps(transaction))
+    history = cluster.call_api("GET", "/v1/identity")["history"]
+    return cluster.run_cli("transaction", "apply", "-", "--if-history", history, input_text=json.dumps(transaction))
 
 
 def check_promise():

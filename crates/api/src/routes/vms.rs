@@ -13,6 +13,7 @@ use epochwall_client::types::{
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, NicIdentity, check_address_family};
 use epochwall_protocol::Revision;
+use epochwall_protocol::feature_level::LEVEL_5;
 use epochwall_protocol::messages::GrantState;
 use epochwall_state::command::{Command, Refusal};
 use epochwall_state::{BulkEdit, Decision, NicEdit, Resource, Tables, VersionCache, VmEdit};
@@ -182,6 +183,11 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
             "vms and vm_patches have {vm_count} items; the limit is {MAX_BULK_VM_COUNT}"
         )));
     }
+    let has_expected_sets = !bulk.expected_address_sets.is_empty();
+    // A voter of release 0.4 would skip that condition.
+    if has_expected_sets && let actual @ ..LEVEL_5 = call.read_state(|state| Ok(state.feature_level)).await? {
+        return Err(Refusal::StoreNotUpgraded { required: LEVEL_5, actual }.into());
+    }
     call.set_source_revisions(list_bulk_sources(&bulk))?;
     let puts = bulk.vms.into_iter().map(|vm| {
         let (id, host, spec) = vm.into_parts();
@@ -196,6 +202,9 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
         vms: puts.chain(patches).collect::<Result<_>>()?,
         expected_policy_versions: convert_versions(bulk.expected_policies),
         expected_vm_versions: convert_versions(bulk.expected_vms),
+        expected_set_versions: epochwall_encoding::Extension(
+            has_expected_sets.then(|| convert_versions(bulk.expected_address_sets)),
+        ),
     };
     edit.vms.iter().try_for_each(|(_, edit, _)| check_operator_fields(&call, edit))?;
     call.write(Command::EditBulk(edit), Completion::Acknowledged).await
@@ -212,11 +221,20 @@ fn list_bulk_sources(bulk: &BulkLoad) -> impl Iterator<Item = (Resource, SourceF
 /// An orchestrator reaches only VMs. A refused `expected_policies` would tell it a policy's version.
 fn check_bulk_fields(call: &Call, bulk: &BulkLoad) -> Result<()> {
     // The pattern is exhaustive, so that a new field cannot be left out.
-    let BulkLoad { address_sets, policies, expected_policies, vms: _, vm_patches: _, expected_vms: _ } = bulk;
+    let BulkLoad {
+        address_sets,
+        policies,
+        expected_policies,
+        expected_address_sets,
+        vms: _,
+        vm_patches: _,
+        expected_vms: _,
+    } = bulk;
     let lengths = [
         ("address_sets", address_sets.len()),
         ("policies", policies.len()),
         ("expected_policies", expected_policies.len()),
+        ("expected_address_sets", expected_address_sets.len()),
     ];
     match lengths.into_iter().find(|&(_, length)| length > 0 && !call.caller.is_operator()) {
         Some((field, _)) => Err(ApiError::forbidden(format!("only an operator token can send {field} in a bulk load"))),

@@ -160,8 +160,8 @@ impl From<&AddressSetVersion> for VersionRow {
 #[derive(Serialize)]
 pub struct AddressSetPlan {
     address_set: Id,
-    added: Vec<IpNet>,
-    removed: Vec<IpNet>,
+    pub added: Vec<IpNet>,
+    pub removed: Vec<IpNet>,
     policy_count: usize,
     host_count: usize,
 }

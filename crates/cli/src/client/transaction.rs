@@ -18,6 +18,9 @@ pub enum TransactionCommand {
     Apply {
         /// The JSON body of `POST /v1/transactions`, or - for standard input
         file: PathBuf,
+        /// The `history` of `token whoami --json` from before the file was computed; source revisions need it after a restore
+        #[arg(long, value_name = "HISTORY")]
+        if_history: Option<String>,
         #[command(flatten)]
         wait: WaitArgs,
     },
@@ -25,12 +28,9 @@ pub enum TransactionCommand {
 
 impl TransactionCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self::Apply { file, wait } = self;
+        let Self::Apply { file, if_history, wait } = self;
         let transaction: Transaction =
             files::parse_json_document(&files::read_text(&file)?).with_context(|| file.display().to_string())?;
-        let mut bodies = transaction.writes.iter().filter_map(|write| write.body.as_ref());
-        let is_numbered = bodies.any(|body| body.get().contains("\"source_revision\""));
-        let if_history = if is_numbered { context.client.get_identity().await?.history } else { None };
         let submit = async |options: &WriteOptions| {
             let options = WriteOptions { if_history: if_history.clone(), ..options.clone() };
             context.client.submit_transaction(&transaction, &options).await

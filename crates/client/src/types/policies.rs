@@ -147,6 +147,11 @@ pub struct BulkLoad {
     #[serde(deserialize_with = "deserialize_list::<_, _, MAX_BULK_VM_COUNT>")]
     #[schema(max_items = 10000)]
     pub expected_vms: Vec<ItemVersion>,
+    /// The same for address sets.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_BULK_POLICY_COUNT>")]
+    #[schema(max_items = 50000)]
+    pub expected_address_sets: Vec<ItemVersion>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -27,6 +27,7 @@ use self::decision::{
     includes_majority,
 };
 pub(crate) use self::decision::{MarkReport, Report};
+pub(crate) use self::peer_query::run_generation_queries;
 use self::peer_query::{Answers, PeerQuery};
 use crate::network::{ClientFactory, Request};
 use crate::node::{Instance, Node};

@@ -1,6 +1,7 @@
 //! Collects the reports of all known stores.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_policy::Id;
@@ -16,6 +17,7 @@ use crate::node::Node;
 use crate::types::Peer;
 
 const FOREIGN_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const GENERATION_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Answers {
     /// One per name, ordered by name, including this node's own.
@@ -124,6 +126,29 @@ impl PeerQuery {
     fn learn_addresses(&mut self, report: &Report) {
         let members = report.membership.iter().flat_map(|membership| membership.nodes());
         self.learned_addresses.extend(members.map(|(_, peer)| peer.address.clone()));
+    }
+}
+
+/// Reads each other member's generation once, while this node is admitted and has a leader. A recovery beside release 0.4 does not
+/// raise the generation of every voter, and the next start would take this node's mark for that of a former disk.
+pub(crate) async fn run_generation_queries(node: Arc<Node>) -> anyhow::Result<()> {
+    let mut answered_addresses = BTreeSet::from([node.own_peer.address.clone()]);
+    let is_established = || matches!(&*node.status.borrow(), status if status.is_admitted && status.leader.is_some());
+    loop {
+        sleep(GENERATION_QUERY_INTERVAL).await;
+        let members = node.status.borrow().members.clone();
+        for address in members.into_iter().map(|member| member.address) {
+            if answered_addresses.contains(&address) || !is_established() {
+                continue;
+            }
+            let request = Request::Report { cluster_id: node.storage.get_cluster_id(), sender: node.own_peer.clone() };
+            if let Ok((_, _, Some(report))) = query_peer(&node, &address, None, &request).await
+                && let Some(mark) = report.mark.filter(|_| is_established())
+            {
+                node.storage.mark_file.raise_generation(mark.generation)?;
+                answered_addresses.insert(address);
+            }
+        }
     }
 }
 

@@ -129,7 +129,8 @@ impl UnlistedSets {
     }
 
     fn find_open_slots_suspension(&self, state: &State, set: SetId, now: Time) -> Option<Suspension> {
-        if !is_recovery_before_slots(state) {
+        // Only a host's return is evidence, so a log without hosts has none.
+        if !is_recovery_before_slots(state) || state.hosts.iter().all(|host| host.is_removed) {
             return Some(Suspension::OpenSlots { set, hosts: Vec::new() });
         }
         let lacks_half = self.absent_hosts.len() > self.absent_host_limit;

@@ -1,12 +1,15 @@
 //! The edits of an import that must take effect together. One by one, a rule that a group has gained would apply to a VM
 //! that has left the group, although neither the old nor the new content allows that.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context as _, Result};
 use epochwall_client::types::{
-    BulkAddressSet, BulkLoad, BulkPolicy, BulkVm, Change, ItemVersion, Role, Transaction, TransactionWrite, WriteMethod,
+    AddressSetPatch, BulkAddressSet, BulkLoad, BulkPolicy, BulkVm, Change, ItemVersion, Role, Transaction,
+    TransactionWrite, WriteMethod,
 };
-use epochwall_policy::{Action, AddressSet, RuleSet};
-use serde_json::json;
+use epochwall_policy::{Action, AddressSet, Reference, RuleSet};
+use serde::Serialize;
 
 use super::Replacements;
 use crate::client::Context;
@@ -19,24 +22,36 @@ pub struct JointWrite {
 }
 
 impl JointWrite {
-    /// Takes the edits of existing sets and policies, unless every order of them and of the changed `vms` is safe. What is new
-    /// has no effect before an edit or a VM names it.
+    /// Takes the edits of existing sets and policies whose order matters. What is new has no effect before an edit or a VM names it.
     pub fn take_edits(
         sets: &mut Replacements<AddressSet>,
         policies: &mut Replacements<RuleSet>,
         vms: Vec<BulkVm>,
     ) -> Option<Self> {
-        let set_count = sets.values().filter(|item| is_edit(item)).count();
-        let edited_policies = Vec::from_iter(policies.values().filter(|item| is_edit(item)));
-        // Without other actions, one rule decides that a packet passes, and that rule is an old or a new one.
+        let edited_sets = BTreeSet::from_iter(sets.iter().filter(|(_, item)| is_edit(item)).map(|(id, _)| id.clone()));
+        let edit_count = edited_sets.len() + policies.values().filter(|item| is_edit(item)).count();
         let only_allows = |rules: &RuleSet| rules.iter().all(|rule| matches!(rule.action, Action::Allow));
-        let is_any_order_safe = (set_count, vms.len()) == (0, 0)
-            && edited_policies.iter().all(|(rules, current)| only_allows(rules) && only_allows(&current.content));
+        let has_other_actions = policies.values().any(|(new, old)| !only_allows(new) || !only_allows(&old.content));
         // Even a single VM's edit is joint, because the later loads may create other VMs first.
-        let needs_joint_write = !vms.is_empty() || set_count + edited_policies.len() > 1 && !is_any_order_safe;
-        needs_joint_write.then(|| Self {
-            sets: sets.extract_if(.., |_, item| is_edit(item)).collect(),
-            policies: policies.extract_if(.., |_, item| is_edit(item)).collect(),
+        let takes_all = !vms.is_empty() || has_other_actions && edit_count > 1;
+        // Otherwise one rule decides that a packet passes, so only that rule and its sets must be of one version.
+        let (mut joint_sets, mut joint_policies) = (BTreeSet::new(), BTreeSet::new());
+        for (id, item) in policies.iter() {
+            let references = [&item.0, &item.1.content].into_iter().flat_map(|rules| rules.get_references().iter());
+            let named_sets = BTreeSet::from_iter(references.filter_map(|(_, reference)| match reference {
+                Reference::Set(id) => edited_sets.get(id),
+                Reference::Group(_) => None,
+            }));
+            if named_sets.len() + usize::from(is_edit(item)) > 1 {
+                joint_sets.extend(named_sets);
+                joint_policies.insert(id.clone());
+            }
+        }
+        (takes_all || !joint_sets.is_empty()).then(|| Self {
+            sets: sets.extract_if(.., |id, item| is_edit(item) && (takes_all || joint_sets.contains(id))).collect(),
+            policies: policies
+                .extract_if(.., |id, item| is_edit(item) && (takes_all || joint_policies.contains(id)))
+                .collect(),
             vms,
         })
     }
@@ -71,30 +86,35 @@ impl JointWrite {
                     source_revision: None,
                 })
                 .collect(),
-            policies: (policies.clone())
+            policies: policies
                 .map(|(id, (rules, _))| BulkPolicy { id: id.clone(), rules: rules.clone(), source_revision: None })
                 .collect(),
-            expected_policies: policies
-                .map(|(id, (_, current))| ItemVersion { id: id.clone(), version: current.version })
-                .collect(),
+            expected_policies: list_versions(&self.policies),
+            expected_address_sets: list_versions(&self.sets),
             vms: self.vms.clone(),
             ..BulkLoad::default()
         }
     }
 
     fn build_transaction(&self) -> Result<Transaction> {
-        let load = json!(self.build_bulk_load());
-        let sets = self.sets.iter().map(|(id, (_, current))| (format!("/v1/address-sets/{id}"), current.version));
-        let policies = self.policies.iter().map(|(id, (_, current))| (format!("/v1/policies/{id}"), current.version));
-        let list_bodies = |kind: &str, field: &'static str| {
-            load[kind].as_array().into_iter().flatten().map(move |item| json!({field: item[field]}))
-        };
-        let bodies = list_bodies("address_sets", "addresses").chain(list_bodies("policies", "rules"));
-        let build_write = |((path, version), body)| {
-            Ok(TransactionWrite { if_match: Some(version), ..TransactionWrite::new(WriteMethod::Put, path, &body)? })
-        };
-        Ok(Transaction { writes: sets.chain(policies).zip(bodies).map(build_write).collect::<Result<_>>()? })
+        let sets = self.sets.iter().map(|(id, (addresses, current))| {
+            let plan = addresses.plan_change(id, current);
+            let patch = AddressSetPatch { add: plan.added, remove: plan.removed, ..Default::default() };
+            build_patch(format!("/v1/address-sets/{id}"), &patch, current.version)
+        });
+        let policies = self.policies.iter().map(|(id, (rules, current))| {
+            build_patch(format!("/v1/policies/{id}"), &rules.plan_change(id, current).to_patch(), current.version)
+        });
+        Ok(Transaction { writes: sets.chain(policies).collect::<Result<_>>()? })
     }
+}
+
+fn build_patch(path: String, body: &impl Serialize, version: u64) -> Result<TransactionWrite> {
+    Ok(TransactionWrite { if_match: Some(version), ..TransactionWrite::new(WriteMethod::Patch, path, body)? })
+}
+
+fn list_versions<C>(items: &Replacements<C>) -> Vec<ItemVersion> {
+    items.iter().map(|(id, (_, current))| ItemVersion { id: id.clone(), version: current.version }).collect()
 }
 
 fn is_edit<C: PartialEq>((content, current): &(C, Snapshot<C>)) -> bool {

@@ -49,3 +49,25 @@ fn address_of_an_absent_member_is_not_given_to_another_vm() {
         import_vm("absent-new", json!([]), "10.0.0.7").expect(0, "enforced").stderr.contains("such as absent-admin")
     );
 }
+
+#[test]
+fn tenant_imports_more_independent_edits_than_a_transaction_holds() {
+    let tenant = SHARED.create_tenant("many-edits");
+    for port in [80, 81] {
+        let build_policy = |index| json!({"id": format!("many-edits.{index}"), "rules": [create_rule(port)]});
+        let set = json!({"id": "many-edits.peers", "addresses": [format!("192.0.2.{port}")]});
+        let document = json!({"policies": Vec::from_iter((0..70).map(build_policy)), "address_sets": [set]});
+        run_import(&tenant, &document).expect(0, "many-edits.69: revision");
+    }
+}
+
+#[test]
+fn bulk_load_is_refused_if_a_set_has_another_version() {
+    let operator = SHARED.get_operator();
+    let version =
+        operator.send("PUT /v1/address-sets/guarded", json!({"addresses": []})).expect(200)["revision"].take();
+    let load = json!({"address_sets": [{"id": "guarded", "addresses": ["192.0.2.1"]}],
+        "expected_address_sets": [{"id": "guarded", "version": version}]});
+    operator.send("POST /v1/bulk", load.clone()).expect(200);
+    operator.send("POST /v1/bulk", load).expect_problem(412, "address set guarded");
+}

@@ -119,6 +119,16 @@ fn transaction_and_bulk_load_with_one_late_item_change_nothing() {
     assert_eq!(read_revisions(), [3, 4, 5]);
     let creation = tenant.send("PUT /v1/policies/whole.absent", add_revision(&build_rules([]), 7));
     expect_conflict(&creation, "stale-source-revision");
+
+    let own_token = SHARED.create_tenant("whole");
+    let put_policies = |items: [(&str, u64); 2]| {
+        let build_write = |(id, value)| json!({"method": "PUT", "path": format!("/v1/policies/whole.{id}"), "body": add_revision(&build_rules([]), value)});
+        own_token.send("POST /v1/transactions", json!({"writes": items.map(build_write)}))
+    };
+    put_policies([("a", 2), ("b", 2)]).expect(200);
+    expect_conflict(&put_policies([("a", 3), ("b", 1)]), "stale-source-revision");
+    put_policies([("a", 3), ("web", 9)]).expect_problem(403, "another system owns it");
+    assert_eq!(operator.get("/v1/policies/whole.a")["source_revision"], 2);
 }
 
 #[test]
@@ -194,7 +204,11 @@ fn write_from_before_a_restore_does_not_reinstate_a_revoked_rule() {
     let history = operator.get("/v1/identity")["history"].as_str().unwrap().to_owned();
     operator.send(&(request(&history) + "&wait=false"), add_revision(&build_rules([]), 6)).expect(202);
     let write = json!({"method": "PUT", "path": "/v1/policies/acme.web", "body": add_revision(&build_rules([]), 7)});
-    operator
-        .run_with_input("transaction apply - --no-wait", &json!({"writes": [write]}).to_string())
-        .expect(0, "1 write");
+    let apply_file = |flags: &str| {
+        operator
+            .run_with_input(&format!("transaction apply - --no-wait {flags}"), &json!({"writes": [write]}).to_string())
+    };
+    apply_file("").expect(4, "if_history is missing");
+    apply_file(&format!("--if-history {old_history}")).expect(4, "names another history");
+    apply_file(&format!("--if-history {history}")).expect(0, "1 write");
 }
