@@ -16,7 +16,7 @@ def read_list(file_name):
 VARIANTS = read_list("case_variants.toml")["variants"]
 SAFETY_CASES = [case for group in read_list("safety_cases.toml").values() for case in group]
 KNOWN_ISSUES = read_list("known_issues.toml")
-KNOWN_CASES = KNOWN_ISSUES["deterministic"] + KNOWN_ISSUES["timing_dependent"]
+KNOWN_CASES = [case for group in KNOWN_ISSUES.values() for case in group]
 
 
 def get_script_name(case):
