@@ -6,10 +6,10 @@
 
 **Cause.** Only a placement by a reconciliation confirmed the guest of a newer table.
 
-**Fix.** A finished reconciliation confirms it too, for a placement from before the sessions. The tenant must be the same.
+**Fix.** A host's claim has its VM's first revision. If the restore has lost that revision, the reconciliation proposes a move to the same host, which confirms the guest.
 
-**Rejected.** A `moved` difference to the same host: it needs the VM's first revision in each claim, and asks the operator about a move that is none.
+**Rejected.** Taking any finished reconciliation for that confirmation: it was built, and failed, because none finishes while the sessions are held. Keeping the table without an operator: the guest may be the earlier VM's.
 
-**Tests.** `reconciliation_confirms_the_table_of_a_vm_that_was_created_again_on_its_host`. Case: `restore_cuts_connections_of_recreated_vm`.
+**Tests.** `vm_that_was_created_again_on_its_host_is_placed_there`, `reconciliation_confirms_the_table_of_a_vm_that_was_created_again_on_its_host`. Case: `restore_cuts_connections_of_recreated_vm`.
 
-**Cost.** None. If the sessions start before the reconciliation, the host still replaces that table by a gap: the store then says that the guest is the earlier VM.
+**Cost.** One more number in each claim. If the sessions start before the reconciliation, the host still replaces that table by a gap: the store then says that the guest is the earlier VM.

@@ -16,6 +16,7 @@ use epochwall_protocol::messages::{
 use epochwall_protocol::{HistoryId, LinkId, Revision, Time};
 use serde::{Deserialize, Serialize};
 
+use super::arrivals::get_existence_revision;
 use super::leader_contact::LeaderContact;
 use super::{Agent, RuleIndex};
 
@@ -188,6 +189,7 @@ impl FinalView {
                 is_running: *is_permitted || grant.state == GrantState::Pending,
                 spec_version: view.spec_version,
                 spec: Some(Box::new(build_spec(view))),
+                existence_revision: Extension::new(get_existence_revision(view)),
             })
         };
         HistoryInventory {

@@ -345,6 +345,8 @@ impl<'a> Comparison<'a> {
         let is_moved = if restored_host == Some(report.host) {
             // The host has released the VM in a migration whose target has not reported.
             !claim.is_running && report.has_lost_entries && source().is_none()
+                // The guest is of a later VM with this id. Only a placement tells its host to keep its connections.
+                || claim.is_running && *claim.existence_revision > Some(end)
         } else {
             // A staged target alone says nothing if the source has not reported.
             claim.is_running || restored_host.is_none() || restored_report.is_some()

@@ -23,6 +23,14 @@ type Claim<'a> = (&'a str, Epoch, bool);
 
 /// Each host has its last revision and its claims.
 fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIndex>, Option<Obstacle>)> {
+    compare_created_vms(hosts, Revision(6))
+}
+
+/// Like [`compare`], for VMs that were created at `existence_revision`.
+fn compare_created_vms(
+    hosts: &[(Revision, &[Claim])],
+    existence_revision: Revision,
+) -> Vec<(DifferenceKind, Option<HostIndex>, Option<Obstacle>)> {
     let state = Fixture::new().state;
     let (position, tables) = (state.get_position(), state.start_history(HISTORY.0));
     let build_vm = |&(id, epoch, is_running): &Claim| InventoryVm {
@@ -31,6 +39,7 @@ fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIn
         is_running,
         spec_version: Revision(6),
         spec: Some(Box::new(build_spec(&["acme.web"]))),
+        existence_revision: epochwall_encoding::Extension::new(existence_revision),
     };
     let build_inventory = |&(revision, claims): &(Revision, &[Claim])| {
         let (position, vms) = (Position { revision, ..position }, claims.iter().map(build_vm).collect());
@@ -54,6 +63,13 @@ fn host_that_was_cut_off_before_the_backup_causes_no_difference() {
     );
     assert_eq!(compare(&[(Revision(5), &[])]), []);
     assert_eq!(compare(&[(BACKUP + 1, &[])]), [(DifferenceKind::Deleted, None, Some(Obstacle::Unclaimed))]);
+}
+
+#[test]
+fn vm_that_was_created_again_on_its_host_is_placed_there() {
+    let hosts: [(Revision, &[Claim]); 1] = [(Revision(99), &[("vm", Epoch(99), true)])];
+    assert_eq!(compare_created_vms(&hosts, BACKUP), []);
+    assert_eq!(compare_created_vms(&hosts, BACKUP + 1), [(DifferenceKind::Moved, Some(0), None)]);
 }
 
 #[test]

@@ -190,4 +190,6 @@ pub struct InventoryVm {
     pub spec_version: Revision,
     /// No agent omits it.
     pub spec: Option<Box<VmSpec>>,
+    /// The first revision that the store knew of the VM. An earlier VM with its id is another one.
+    pub existence_revision: Extension<Revision, { tags::CLAIM_EXISTENCE_REVISION }>,
 }

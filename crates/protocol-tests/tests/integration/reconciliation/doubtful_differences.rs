@@ -25,7 +25,14 @@ impl Fleet {
             let vms = state.vms.iter().filter_map(|(id, vm)| {
                 let epoch = vm.get_placement().filter(|grant| grant.host == host)?.epoch;
                 let (spec_version, spec) = (vm.spec_version, Some(Box::new(vm.spec.clone())));
-                Some(InventoryVm { id: id.clone(), epoch, is_running: true, spec_version, spec })
+                Some(InventoryVm {
+                    id: id.clone(),
+                    epoch,
+                    is_running: true,
+                    spec_version,
+                    spec,
+                    existence_revision: Default::default(),
+                })
             });
             let versions =
                 state.policies.iter().map(|(id, policy)| (DependencyId::Policy(id.clone()), policy.get_version()));
