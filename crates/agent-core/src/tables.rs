@@ -425,7 +425,9 @@ impl<I: RuleIndex> Agent<I> {
         let (id, deadline) = (handoff.vm.clone(), now + TABLE_DELIVERY_TIMEOUT);
         let predecessors = self.table_records[&id].get_predecessors();
         let caveats = predecessors.compute_caveats(&peer.host, now);
-        let is_awaiting = predecessors.hosts.keys().any(|host| predecessors.is_awaited(host, now));
+        // The peer's own entries need not return to it.
+        let is_awaiting =
+            predecessors.hosts.keys().any(|host| *host != peer.host && predecessors.is_awaited(host, now));
         let relay_deadline =
             caveats.missing_entries.filter(|_| is_awaiting).map(|(_, remaining_time)| now + remaining_time);
         self.deferred_actions
