@@ -170,3 +170,13 @@ fn lost_write_does_not_override_a_change_a_creation_or_a_deletion() {
     assert_refused(&mut fixture, "vm", LostWrite::Delete, "deleted");
     assert_refused(&mut fixture, "vm", build_placement(2), "deleted");
 }
+
+#[test]
+fn bulk_load_does_not_hide_a_missed_reconciliation() {
+    let (mut fixture, id, host) = (restore_fixture(Fixture::new()), parse_id("vm"), parse_id("host-1"));
+    fixture.accept(Command::ReconcileVm { id: id.clone(), write: LostWrite::Place { host: host.clone() } });
+    let vms = vec![(id.clone(), Default::default(), Some(host))];
+    fixture.accept(Command::EditBulk(epochwall_state::BulkEdit { vms, ..Default::default() }));
+    let arrival = fixture.state.get_arrival(&id, &fixture.state.vms["vm"], 1);
+    assert_eq!(arrival, epochwall_protocol::messages::Arrival::Reconciliation);
+}

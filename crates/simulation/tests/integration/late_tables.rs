@@ -25,6 +25,8 @@ fn table_of_a_source_that_was_fenced_while_staged_is_incomplete() {
         let epoch = scenario.stage(target);
         scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
         scenario.enforce_change("web", LEASE * 3);
+        scenario.wait(LEASE);
+        assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());
         scenario.finish(epoch, Cutover);
         scenario.wait_for_gate(LEASE, target);
         assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());

@@ -3,7 +3,7 @@
 
 use epochwall_protocol::Epoch;
 use epochwall_simulation::cluster::{Backup, Cluster, Config, Exit, Fault, NodeId};
-use epochwall_simulation::workload::{load_bulk, parse_id, put_vm};
+use epochwall_simulation::workload::{parse_id, put_vm};
 use epochwall_state::Decision::{Abort, Cutover};
 use epochwall_state::command::{Command, LostWrite};
 use rand::rngs::SmallRng;
@@ -306,6 +306,35 @@ fn handoff_ends_the_delivery_of_the_receivers_earlier_table() {
 }
 
 #[test]
+fn target_that_first_sees_its_staging_without_a_source_has_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        stop_host(scenario, target);
+        let epoch = scenario.prepare(target);
+        stop_host(scenario, source);
+        scenario.repair(Fault::Stopped(target, Exit::Shutdown));
+        scenario.wait(LEASE);
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(LEASE * 3, target);
+        assert!(has_gap(scenario, target));
+    });
+}
+
+#[test]
+fn guest_that_is_created_again_while_its_table_is_lost_has_a_gap() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        stop_host(scenario, source);
+        scenario.clear_runtime_directory(source);
+        scenario.accept(Command::DeleteVm { id: parse_id("vm") });
+        scenario.accept(put_vm("vm", &["web"]));
+        scenario.place("vm", source);
+        settle_cluster(scenario);
+        assert!(has_gap(scenario, source));
+    });
+}
+
+#[test]
 fn migration_that_is_repeated_after_a_restore_keeps_the_running_guests_table() {
     for is_aborted in [false, true] {
         run_scenario(Config::default(), |scenario| {
@@ -370,20 +399,6 @@ fn restore_of_a_staged_vm_keeps_the_table_of_the_host_that_has_its_guest() {
             assert!(has_connections(scenario, host, lost_epoch) && !scenario.has_outdated_table(host, "vm"));
         });
     }
-}
-
-#[test]
-fn bulk_load_does_not_hide_a_missed_reconciliation() {
-    run_scenario(Config::default(), |scenario| {
-        let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
-        scenario.migrate(source, target);
-        restore_without_host(scenario, backup, target);
-        reconcile_vm(scenario, target);
-        let host = scenario.get_identity(target).clone();
-        scenario.accept(load_bulk([put_vm("vm", &["shared", "web"])], Some(&host)));
-        settle_cluster(scenario);
-        assert!(!scenario.has_outdated_table(target, "vm"));
-    });
 }
 
 #[test]
