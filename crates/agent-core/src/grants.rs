@@ -263,9 +263,11 @@ impl<I: RuleIndex> Agent<I> {
         };
         let table = &self.table_records[&handoff.vm];
         let handoff = &table.resolve_caveats(handoff);
-        // An outdated table is only a copy of one that this host has had.
-        let required = vm.grants.predecessors.get_required(sender).filter(|_| handoff.caveats.is_outdated);
-        if required.is_some_and(|required| !table.is_complete_at(required.last_epoch)) {
+        // An outdated table is only a copy of one that this host has had, so it has none of the sender's own entries.
+        let predecessors = &vm.grants.predecessors;
+        let late_epoch = predecessors.staged_epoch.filter(|_| predecessors.hosts.contains_key(sender));
+        let missing_epoch = predecessors.get_required(sender).map(|required| required.last_epoch).or(late_epoch);
+        if handoff.caveats.is_outdated && missing_epoch.is_some_and(|epoch| !table.is_complete_at(epoch)) {
             let (vm, cause) = (handoff.vm.clone(), LossCause::UnavailableTable);
             self.actions.push_back(AgentAction::RecordLoss { vm, time: now, cause });
         }

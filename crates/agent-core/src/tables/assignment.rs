@@ -79,9 +79,7 @@ impl<I: RuleIndex> Agent<I> {
             self.actions.push_back(AgentAction::RecordLoss { vm: id.clone(), time: now, cause });
         }
         let state = &mut record.state;
-        if !is_from_other_history && !is_late {
-            state.complete_epoch = Some(state.label.get_next_epoch());
-        }
+        state.complete_epoch = (!is_from_other_history && !is_late).then(|| state.label.get_next_epoch());
         if is_from_other_history || record.epoch != own.epoch {
             state.peer_tables = peer_tables;
             // Only the recovery of a source leaves its migration undecided, and that follows the end of its session.

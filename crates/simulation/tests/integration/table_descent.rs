@@ -335,6 +335,24 @@ fn guest_that_is_created_again_while_its_table_is_lost_has_a_gap() {
 }
 
 #[test]
+fn returned_copy_does_not_stand_for_the_late_table_of_its_sender() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(TIMEOUT, target);
+        scenario.repair_all();
+        scenario.wait(LEASE);
+        scenario.stage(source);
+        scenario.restart_node(target, Exit::Crash);
+        scenario.wait_for_gate(TIMEOUT, target);
+        settle_cluster(scenario);
+        assert!(has_gap(scenario, target));
+    });
+}
+
+#[test]
 fn migration_that_is_repeated_after_a_restore_keeps_the_running_guests_table() {
     for is_aborted in [false, true] {
         run_scenario(Config::default(), |scenario| {
