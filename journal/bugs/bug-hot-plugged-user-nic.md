@@ -3,8 +3,8 @@
 - **Found by** an independent tester, a model.
 - **Symptom.** A guest reached the host's loopback through `<interface type='user'>` for as long as it ran.
 - **Cause.** The service could only set a TAP down.
-- **Fix.** It sets the link down through libvirt, and logs an error. If another interface has the same MAC address, by which
-  `virsh` selects, it uses QEMU's `set_link` with the device's alias. It requests the detachment of a host device, whose link QEMU
+- **Fix.** It sets the link down with QEMU's `set_link` and the device's alias, and logs an error;
+  [libvirt's own command did not suffice](bug-hot-plugged-vhost-user-nic.md). It requests the detachment of a host device, whose link QEMU
   does not control; that was not run, for lack of such a device.
 - **Rejected.** Detaching every such NIC, which needs the guest's cooperation. Pausing the guest, which stops its filtered NICs
   too.

@@ -10,4 +10,4 @@
 - **Rejected.** A filter on the peer, which cannot see whether that has a master. Adding the peer to a bridge that filters VLANs,
   where it would join the default VLAN.
 - **Tests.** Cases: `recreated_bridge_leaves_port_open` and `changed_port_is_not_repaired`.
-- **Cost.** An older port gets the peer's three settings from a repeated `port plug`.
+- **Cost.** None. The agent [keeps the peer's three settings](bug-peer-settings-unsupervised.md).

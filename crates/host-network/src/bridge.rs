@@ -1,9 +1,8 @@
 //! Puts an uplink's peer into a Linux bridge or a bridge of Open vSwitch, in the place of a TAP that is a member.
 
-use std::path::Path;
-
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::host_protocols::disable_host_protocols;
 use crate::membership::Membership;
 use crate::offloads::disable_unsupported_offloads;
 use crate::open_vswitch::Switch;
@@ -112,7 +111,7 @@ impl<'a> Bridge<'a> {
         run_blocking(move || {
             alias.filter(|alias| *alias != link.alias).iter().try_for_each(|alias| link.set_alias(alias))?;
             disable_unsupported_offloads(link.index).context("cannot change the offloads of the uplink's peer")?;
-            disable_host_protocols(&link.name)
+            disable_host_protocols(&link)
         })
         .await
     }
@@ -145,19 +144,4 @@ impl<'a> Bridge<'a> {
 async fn read_membership(interface: &Interface) -> Result<Option<Membership>> {
     let link = interface.read_state().await?;
     run_blocking(move || Membership::read_member(&link)).await
-}
-
-/// The host's own stack gets the frames of a peer whose bridge is deleted. It then ignores them: an interface without an
-/// address fails every check of the reverse path. A bridge reads neither setting of its members.
-fn disable_host_protocols(peer: &str) -> Result<()> {
-    for (family, setting) in [("ipv4", "rp_filter"), ("ipv6", "disable_ipv6")] {
-        let path = Path::new("/proc/sys/net").join(family).join("conf").join(peer).join(setting);
-        match std::fs::write(&path, "1") {
-            // The interface lacks the protocol, or a container has a read-only /proc/sys.
-            Err(error)
-                if matches!(error.kind(), std::io::ErrorKind::NotFound | std::io::ErrorKind::ReadOnlyFilesystem) => {}
-            result => result.with_context(|| format!("cannot write {}", path.display()))?,
-        }
-    }
-    Ok(())
 }

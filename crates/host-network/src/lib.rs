@@ -2,6 +2,7 @@
 
 mod bridge;
 mod filters;
+mod host_protocols;
 mod interface;
 mod link_state;
 mod membership;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 
 use rustix::io::Errno;
 use rustix::net::netlink::SOCK_DIAG;
@@ -32,6 +33,7 @@ const IFLA_BR_VLAN_FILTERING: u16 = 7;
 const RTEXT_FILTER_SKIP_STATS: u32 = 8;
 const IFF_UP: u32 = 0x1;
 const IFF_RUNNING: u32 = 0x40;
+const IFF_NOARP: u32 = 0x80;
 /// Of `struct ifinfomsg`.
 const HEADER_LENGTH: usize = 16;
 
@@ -43,6 +45,7 @@ pub struct LinkState {
     pub is_up: bool,
     pub has_carrier: bool,
     pub master_index: Option<u32>,
+    pub(crate) has_arp: bool,
     pub(crate) alias: String,
     /// The other end of a veth pair, if it is in this network namespace.
     pub(crate) peer_index: Option<u32>,
@@ -84,6 +87,7 @@ impl LinkState {
             alternative_names: alternative_names.map(|(_, name)| read_string(name)).collect(),
             is_up: flags & IFF_UP != 0,
             has_carrier: flags & IFF_RUNNING != 0,
+            has_arp: flags & IFF_NOARP == 0,
             master_index: find_value(IFLA_MASTER).and_then(|value| read_u32(value, 0)),
             alias: find_value(IFLA_IFALIAS).map(read_string).unwrap_or_default(),
             peer_index: peer.and_then(|value| read_u32(value, 0)),
@@ -138,6 +142,10 @@ impl LinkState {
         send_request(None, RTM_NEWLINK, 0, &encode_header(self.index, u32::from(is_up), IFF_UP)).map(drop)
     }
 
+    pub(crate) fn disable_arp(&self) -> io::Result<()> {
+        send_request(None, RTM_NEWLINK, 0, &encode_header(self.index, IFF_NOARP, IFF_NOARP)).map(drop)
+    }
+
     pub fn set_master(&self, master_index: Option<u32>) -> io::Result<()> {
         self.change_link(RTM_NEWLINK, &encode_attribute(IFLA_MASTER, &master_index.unwrap_or(0).to_ne_bytes()))
     }
@@ -149,6 +157,19 @@ impl LinkState {
     pub(crate) fn set_bridge_port_attributes(&self, attributes: &[u8]) -> io::Result<()> {
         let data = encode_attribute(IFLA_INFO_SLAVE_DATA | NLA_F_NESTED, attributes);
         self.change_link(RTM_NEWLINK, &encode_attribute(IFLA_LINKINFO | NLA_F_NESTED, &data))
+    }
+
+    /// The alternative name that says that a port of this network namespace has the interface under its present index.
+    pub fn format_port_mark(&self) -> io::Result<String> {
+        Ok(format!("epochwall-port-{}-{}", std::fs::metadata("/proc/self/ns/net")?.ino(), self.index))
+    }
+
+    pub fn has_port_mark(&self) -> io::Result<bool> {
+        Ok(self.alternative_names.contains(&self.format_port_mark()?))
+    }
+
+    pub fn set_port_mark(&self, is_present: bool) -> io::Result<()> {
+        self.set_alternative_name(&self.format_port_mark()?, is_present)
     }
 
     /// Adds or deletes the alternative name `name`.

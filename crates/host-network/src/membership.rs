@@ -5,6 +5,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::host_protocols::{disable_host_protocols, has_host_protocols};
 use crate::names::{ALIAS_PREFIX, InterfaceNames};
 use crate::netlink::{encode_attribute, find_attribute};
 use crate::{LinkState, UserSpaceMembers};
@@ -107,6 +108,8 @@ impl Membership {
 /// How the peer of a plugged uplink differs from a correct one.
 #[derive(Clone, Debug)]
 pub enum PeerDefect {
+    /// The host's own stack would accept its frames while it is in no bridge.
+    HostProtocols(LinkState),
     /// It is up and in no bridge, so the port passes no frame.
     NoBridge(LinkState),
     /// It is up, and Open vSwitch does not read it. Its settings were in the switch's database, so the agent cannot add it.
@@ -118,12 +121,18 @@ pub enum PeerDefect {
 }
 
 impl PeerDefect {
-    /// Returns `None` also for an uplink that `port plug` has not created.
-    pub fn inspect_peer(uplink: &LinkState, members: &UserSpaceMembers) -> Result<Option<Self>> {
+    /// An uplink that `port plug` has not created has no defect.
+    pub fn inspect_peer(uplink: &LinkState, members: &UserSpaceMembers) -> Result<Vec<Self>> {
         let peer = uplink.peer_index.map(LinkState::read_by_index).transpose()?.flatten();
         // `port plug` sets it up last.
-        let Some(peer) = peer.filter(|peer| peer.is_up) else { return Ok(None) };
-        let Some(is_for_switch) = InterfaceNames::parse_peer(&peer.name) else { return Ok(None) };
+        let Some(peer) = peer.filter(|peer| peer.is_up) else { return Ok(Vec::new()) };
+        let Some(is_for_switch) = InterfaceNames::parse_peer(&peer.name) else { return Ok(Vec::new()) };
+        let mut defects = Vec::from_iter(has_host_protocols(&peer).then(|| Self::HostProtocols(peer.clone())));
+        defects.extend(Self::inspect_membership(peer, is_for_switch, members)?);
+        Ok(defects)
+    }
+
+    fn inspect_membership(peer: LinkState, is_for_switch: bool, members: &UserSpaceMembers) -> Result<Option<Self>> {
         let Some(master_index) = peer.master_index else {
             // A list of sockets can omit one while others are closed, and `members` may be older than the peer.
             let is_absent = |members: &UserSpaceMembers| members.excludes_interface(peer.index);
@@ -151,7 +160,7 @@ impl PeerDefect {
                 ));
             }
             Self::BridgeDown(bridge) => return Some(format!("{bridge}: the bridge is down")),
-            Self::OutdatedAlias(..) => return None,
+            Self::HostProtocols(_) | Self::OutdatedAlias(..) => return None,
         };
         let remedy = match Membership::parse_alias(&peer.alias).filter(|membership| !membership.is_incomplete) {
             Some(membership) => format!("the agent adds it once the bridge {} exists", membership.bridge),
@@ -163,6 +172,7 @@ impl PeerDefect {
     pub fn repair_peer(&self) -> Result<()> {
         match self {
             Self::NoSwitch(_) | Self::BridgeDown(_) => bail!(self.describe_fault().unwrap_or_default()),
+            Self::HostProtocols(peer) => disable_host_protocols(peer),
             Self::OutdatedAlias(peer, membership) => Ok(peer.set_alias(&membership.format_alias())?),
             Self::NoBridge(peer) => {
                 let membership = Membership::parse_alias(&peer.alias).filter(|membership| !membership.is_incomplete);

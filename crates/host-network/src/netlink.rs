@@ -23,9 +23,14 @@ const RTMGRP_LINK: u32 = 0x1;
 const RTMGRP_TC: u32 = 0x8;
 const RTMGRP_IPV4_IFADDR: u32 = 0x10;
 const RTMGRP_IPV6_IFADDR: u32 = 0x100;
+/// Announces that IPv6 was enabled on an interface.
+const RTMGRP_IPV6_IFINFO: u32 = 0x800;
+const RTNLGRP_IPV4_NETCONF: u32 = 24;
 const NFNLGRP_NFTABLES: u32 = 7;
 const RTM_NEWQDISC: u16 = 36;
 const RTM_DELTFILTER: u16 = 45;
+const RTM_NEWNETCONF: u16 = 80;
+const RTM_DELNETCONF: u16 = 81;
 
 pub(crate) fn read_u16(bytes: &[u8], offset: usize) -> Option<u16> {
     Some(u16::from_ne_bytes(*bytes.get(offset..)?.first_chunk()?))
@@ -121,9 +126,9 @@ pub struct InterfaceChanges {
 pub struct ChangeSubscription(UnixDatagram);
 
 impl ChangeSubscription {
-    /// Subscribes to changes of interfaces and of their `tc` filters.
+    /// Subscribes to changes of interfaces, of their `tc` filters, and of their `rp_filter` and `disable_ipv6`.
     pub fn subscribe_to_filters() -> io::Result<Self> {
-        Self::subscribe_to_groups(None, RTMGRP_LINK | RTMGRP_TC)
+        Self::subscribe_to_groups(None, RTMGRP_LINK | RTMGRP_TC | RTMGRP_IPV6_IFINFO | 1 << (RTNLGRP_IPV4_NETCONF - 1))
     }
 
     /// Subscribes to changes of interfaces and of their addresses.
@@ -147,7 +152,7 @@ impl ChangeSubscription {
         const MAX_MESSAGE_COUNT: usize = 1024;
         let read_messages = || {
             // The rest of a longer message is discarded.
-            let (mut changes, mut buffer) = (InterfaceChanges::default(), [0; HEADER_LENGTH + 8]);
+            let (mut changes, mut buffer) = (InterfaceChanges::default(), [0; HEADER_LENGTH + 12]);
             for message_count in 0..MAX_MESSAGE_COUNT {
                 match rustix::io::read(&self.0, &mut buffer) {
                     Ok(length) => changes.add_message(&buffer[..length]),
@@ -162,9 +167,14 @@ impl ChangeSubscription {
 }
 
 impl InterfaceChanges {
-    /// `struct ifinfomsg` and `struct tcmsg` have the index at one offset. The messages of a notification concern one interface.
+    /// `struct ifinfomsg` and `struct tcmsg` have the index at one offset, and `struct netconfmsg` in its first attribute.
+    /// The messages of a notification concern one interface.
     fn add_message(&mut self, message: &[u8]) {
-        let Some((kind, index)) = read_u16(message, 4).zip(read_u32(message, HEADER_LENGTH + 4)) else { return };
+        let Some(kind) = read_u16(message, 4) else { return };
+        let offset = if matches!(kind, RTM_NEWNETCONF | RTM_DELNETCONF) { 8 } else { 4 };
+        // A negative index stands for the settings `all` and `default`.
+        let index = read_u32(message, HEADER_LENGTH + offset).filter(|index| index.cast_signed() > 0);
+        let Some(index) = index else { return };
         self.indexes.insert(index);
         self.filter_indexes.extend((RTM_NEWQDISC..=RTM_DELTFILTER).contains(&kind).then_some(index));
     }

@@ -52,8 +52,6 @@ pub struct Interface {
     pub mtu: Option<u32>,
     pub script: Option<String>,
     pub alias: Option<String>,
-    /// QEMU passes none of its frames.
-    pub is_link_down: bool,
     /// It is a PCI function of the host, whose link QEMU does not control.
     pub is_host_device: bool,
 }
@@ -108,7 +106,6 @@ impl Interface {
             mtu: parse_number("mtu", "size")?,
             script: find_child_attribute(node, "script", "path").map(str::to_owned),
             alias: find_child_attribute(node, "alias", "name").map(str::to_owned),
-            is_link_down: find_child_attribute(node, "link", "state") == Some("down"),
             is_host_device: find_child_attribute(node, "actual", "type").or(node.attribute("type")) == Some("hostdev"),
         })
     }
@@ -118,6 +115,15 @@ impl Domain {
     /// Lists the ids by which the domain itself can name its VM.
     pub fn list_vm_ids(&self) -> impl Iterator<Item = Id> {
         [&self.name, &self.uuid].into_iter().filter_map(|name| name.parse().ok())
+    }
+
+    /// Lists the TAPs and macvtaps of its interfaces, and each that `<qemu:commandline>` names.
+    pub fn list_kernel_names(&self) -> impl Iterator<Item = &str> {
+        const MAX_NAME_LENGTH: usize = 15;
+        let options = self.qemu_arguments.iter().flat_map(|argument| argument.split(','));
+        let names = options.filter_map(|option| option.strip_prefix("ifname="));
+        let names = names.filter(|name| (1..=MAX_NAME_LENGTH).contains(&name.len()));
+        self.interfaces.iter().filter_map(Interface::get_kernel_name).chain(names)
     }
 
     pub fn parse_xml(text: &str) -> Result<Self> {
@@ -277,7 +283,6 @@ mod tests {
             mtu: Some(9000),
             script: None,
             alias: None,
-            is_link_down: false,
             is_host_device: false,
         };
         assert_eq!(Domain::parse_xml(&format_domain(devices)).unwrap().interfaces, [expected]);

@@ -43,14 +43,13 @@ impl InterfaceFollower {
         for interface in domain.interfaces.iter().filter(|interface| !locked.record.has_plugged_port(interface)) {
             let alias = interface.alias.as_deref().unwrap_or_default();
             let description = format!("the interface {alias} with mac {}", interface.mac);
-            let has_unique_mac = domain.interfaces.iter().filter(|other| other.mac == interface.mac).count() == 1;
             if let Some(tap) = interface.get_kernel_name() {
                 errors.extend(host.isolate_tap(tap).with_context(|| format!("cannot disable {description}")).err());
             } else if interface.is_host_device {
                 self.detach_device(domain, description, alias);
-            } else if !has_unique_mac {
-                // `domif-setlink` would select the first interface with the address. libvirt does not record this command,
-                // so it is repeated.
+            } else {
+                // `domif-setlink` selects the first interface with a MAC address, and refuses the type `vhostuser`. The command
+                // is repeated, because QEMU raises the link whenever a vhost-user back end reconnects.
                 let command = serde_json::json!({"execute": "set_link", "arguments": {"name": alias, "up": false}});
                 self.start_virsh(
                     domain,
@@ -58,8 +57,6 @@ impl InterfaceFollower {
                     "qemu-monitor-command",
                     ["--cmd".to_owned(), command.to_string()],
                 );
-            } else if !interface.is_link_down {
-                self.start_virsh(domain, description, "domif-setlink", [interface.mac.to_string(), "down".to_owned()]);
             }
         }
         for device in domain.host_devices.iter().filter(|device| device.is_nic()) {

@@ -69,7 +69,7 @@ impl LibvirtHost {
         }
         // Otherwise the failure of this start would unplug that port.
         let attached_tap = self.find_attached_tap(vm, nic.id.as_ref()).await?;
-        if attached_tap.is_some_and(|attached| !is_replaceable(attached.as_deref(), tap.as_deref())) {
+        if attached_tap.as_ref().is_some_and(|attached| !is_replaceable(attached.as_deref(), tap.as_deref())) {
             bail!("the NIC of VM {vm} with mac {mac} already has another port");
         }
         locked.record.ports.retain(|port| !is_same_nic(port));
@@ -82,6 +82,10 @@ impl LibvirtHost {
             tap_index: None,
         });
         locked.save()?;
+        // `plug_port` refuses a NIC that has a port with another TAP or with other options, even if that TAP is deleted.
+        if attached_tap.flatten().is_some_and(|attached| find_interface_index(&attached).is_none()) {
+            unplug_port(&self.agent, vm, nic.id.as_ref()).await?;
+        }
         let Some(tap) = tap.as_ref().filter(|_| phase != DomainPhase::Preparing || !is_managed) else { return Ok(()) };
         let refuses_member = phase == DomainPhase::Starting;
         self.plug_nic(
@@ -95,11 +99,6 @@ impl LibvirtHost {
 
     /// Fills in the bridge of `spec`.
     async fn plug_nic(&self, (vm, nic): FoundNic<'_>, spec: PlugSpec) -> Result<()> {
-        // `plug_port` refuses a NIC that has a port with another TAP, even a deleted one.
-        let attached_tap = self.find_attached_tap(vm, nic.id.as_ref()).await?.flatten();
-        if attached_tap.is_some_and(|tap| tap != spec.tap && find_interface_index(&tap).is_none()) {
-            unplug_port(&self.agent, vm, nic.id.as_ref()).await?;
-        }
         let bridge = nic.network.as_ref().and_then(|network| self.network_bridges.get(network)).unwrap_or(&self.bridge);
         let iface_id = self.uses_ovn.then(|| nic.id.as_ref().unwrap_or(vm).to_string());
         let spec = PlugSpec { bridge: bridge.clone(), iface_id, ..spec };

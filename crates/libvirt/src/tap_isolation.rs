@@ -22,6 +22,9 @@ const TABLES: [(&str, [&str; 2], Option<&str>); 3] = [
     ("bridge", ["prerouting", "postrouting"], Some(LIBVIRT_PREFIX)),
 ];
 const LIBVIRT_PREFIX: &str = "vnet";
+/// Is inverted in each exempt index. `nft` lists an interface's own index as its name, and refuses to load a saved ruleset that
+/// names a missing interface.
+const INDEX_MASK: u32 = 1 << 30;
 
 /// The TAPs that the rules do not apply to.
 #[derive(Default, PartialEq)]
@@ -42,14 +45,16 @@ impl Exemptions {
             script += &format!(
                 "add table {family} epochwall\ndelete table {family} epochwall\ntable {family} epochwall {{\n"
             );
-            script += &format_set("exempt_indexes", "iface_index", self.indexes.iter().map(u32::to_string).collect());
+            let indexes = self.indexes.iter().map(|index| (index ^ INDEX_MASK).to_string());
+            script += &format_set("exempt_indexes", "iface_index", indexes.collect());
             script +=
                 &format_set("exempt_names", "ifname", self.names.iter().map(|name| format!("\"{name}\"")).collect());
             for (hook, key) in hooks.into_iter().zip(["iif", "oif"]) {
                 let name_match = prefix.map(|prefix| format!("{key}name \"{prefix}*\" ")).unwrap_or_default();
                 script += &format!(
                     "chain {hook} {{\ntype filter hook {hook} priority -500;\n{name_match}meta {key}kind \"tun\" meta {key}type ether \
-                     meta {key}group 0 {key} != @exempt_indexes {key}name != @exempt_names counter drop\n}}\n"
+                     meta {key}group 0 {key} ^ {INDEX_MASK} != @exempt_indexes {key}name != @exempt_names \
+                     counter drop\n}}\n"
                 );
             }
             script += "}\n";
@@ -130,9 +135,7 @@ fn list_unfollowed_taps(
         };
         match DomainRecord::read_file(record_directory, name).and_then(read_status) {
             Ok(status) => {
-                for tap in
-                    status.iter().flat_map(|status| &status.domain.interfaces).filter_map(|item| item.get_kernel_name())
-                {
+                for tap in status.iter().flat_map(|status| status.domain.list_kernel_names()) {
                     indexes.extend(LinkState::read_by_name(tap)?.map(|link| link.index));
                 }
             }

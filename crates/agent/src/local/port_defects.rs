@@ -18,6 +18,10 @@ pub(super) const UPLINK_SIDE: usize = 1;
 pub(super) enum Defect {
     /// The record has a former name of an interface.
     OutdatedName,
+    /// The interface lacks its [mark](LinkState::format_port_mark), so a rename would lose it.
+    NoMark(usize),
+    /// The flow cache redirects frames to the index of a lost interface, which another interface can get.
+    StaleCache,
     /// The interface has left the network namespace and returned, which unbinds a packet socket.
     UnboundSocket,
     /// Another tcx program precedes that of the flow cache.
@@ -60,17 +64,31 @@ pub(super) struct PortInspection {
 
 impl PortRecord {
     /// Also returns the record with the present names of the interfaces.
+    ///
+    /// An interface that enters the network namespace keeps its index if that is free. So the one with a recorded index is the
+    /// port's only if it also has the recorded name or the mark.
     pub fn read_links(&self) -> io::Result<([Option<LinkState>; 2], Self)> {
         let [guest, uplink] = self.interface_indexes.map(|index| index.map(LinkState::read_by_index).transpose());
-        let (links, mut record) = ([guest?.flatten(), uplink?.flatten()], self.clone());
-        for (name, link) in [&mut record.spec.tap, &mut record.spec.uplink].into_iter().zip(&links) {
-            if let Some((name, link)) =
-                name.as_mut().zip(link.as_ref()).filter(|(name, link)| !link.alternative_names.contains(name))
-            {
-                name.clone_from(&link.name);
+        let (mut links, mut record) = ([guest?.flatten(), uplink?.flatten()], self.clone());
+        for (name, link) in [&mut record.spec.tap, &mut record.spec.uplink].into_iter().zip(&mut links) {
+            let Some((name, candidate)) = name.as_mut().zip(link.as_ref()) else { continue };
+            if candidate.name == *name || candidate.alternative_names.contains(name) {
+                continue;
+            }
+            if candidate.has_port_mark()? {
+                name.clone_from(&candidate.name);
+            } else {
+                *link = None;
             }
         }
         Ok((links, record))
+    }
+
+    /// Returns the interfaces. A mark that remains has no effect without a record.
+    pub fn remove_marks(&self) -> io::Result<[Option<LinkState>; 2]> {
+        let (links, _) = self.read_links()?;
+        links.iter().flatten().for_each(|link| _ = link.set_port_mark(false));
+        Ok(links)
     }
 }
 
@@ -88,18 +106,23 @@ impl AgentNode {
         if guest.is_some() && uplink.is_some() && status.is_some_and(|status| status.mtus.is_none()) {
             defects.push(Defect::UnboundSocket);
         }
-        defects.extend(self.is_program_displaced(id).then_some(Defect::DisplacedCache));
+        if guest.is_some() && uplink.is_some() {
+            defects.extend(self.is_program_displaced(id).then_some(Defect::DisplacedCache));
+        } else if status.is_some_and(|status| status.cache_hit_count.is_some()) {
+            defects.push(Defect::StaleCache);
+        }
         let sides = [(guest, true), (uplink, false)]
             .map(|(link, is_guest_side)| Some(IsolatedLink::new(link?, is_guest_side, self.list_cache_program_ids())));
         for (index, side) in sides.iter().enumerate().filter_map(|(index, side)| Some((index, side.as_ref()?))) {
             let isolation = side.inspect_isolation()?.into_iter().find(|isolation| !isolation.is_effective());
             defects.extend(isolation.map(|isolation| Defect::NoIsolation(index, isolation)));
             let link = &side.link;
+            defects.extend((!link.has_port_mark()?).then_some(Defect::NoMark(index)));
             if index == GUEST_SIDE {
                 defects.extend(members.contains_interface(link.index).then_some(Defect::UserSpaceSwitch));
                 defects.extend((link.master_index.is_some() && !link.is_in_kernel_switch()).then_some(Defect::Master));
             } else {
-                defects.extend(PeerDefect::inspect_peer(link, members)?.map(Defect::Peer));
+                defects.extend(PeerDefect::inspect_peer(link, members)?.into_iter().map(Defect::Peer));
             }
             defects.extend(link.alternative_names.contains(&format_closed_name(link)).then_some(Defect::Closed(index)));
         }
@@ -115,7 +138,9 @@ impl PortInspection {
     /// Returns `None` unless `defect` stops frames, or lets them bypass the rules.
     pub fn describe_defect(&self, defect: &Defect) -> Option<String> {
         Some(match *defect {
-            Defect::OutdatedName | Defect::Master | Defect::Closed(_) => return None,
+            Defect::OutdatedName | Defect::NoMark(_) | Defect::StaleCache | Defect::Master | Defect::Closed(_) => {
+                return None;
+            }
             Defect::Peer(ref defect) => return defect.describe_fault(),
             Defect::UnboundSocket => "an interface has left the network namespace and returned".to_owned(),
             Defect::DisplacedCache => "another tcx program precedes that of the flow cache".to_owned(),
@@ -140,6 +165,8 @@ impl PortInspection {
                 .then(|| format!("{}: the interface has no carrier", link.name)),
         };
         let defects = self.defects.iter().filter_map(|defect| self.describe_defect(defect));
-        defects.chain(self.sides.iter().enumerate().filter_map(describe_link)).collect()
+        let is_lost = |index| !self.sides.iter().flatten().any(|side| side.link.index == index);
+        let lost_interfaces = self.record.describe_lost_interfaces(is_lost).into_iter();
+        lost_interfaces.chain(defects).chain(self.sides.iter().enumerate().filter_map(describe_link)).collect()
     }
 }

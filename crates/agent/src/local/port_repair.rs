@@ -201,7 +201,12 @@ impl AgentNode {
                 detach_devices(&self.datapath, id).await;
                 self.start_port_retries();
             }
-            Defect::DisplacedCache => self.update_flow_cache(file, id).await,
+            Defect::NoMark(side) => {
+                let link = inspection.sides[side].as_ref().map(|side| side.link.clone());
+                let result = run_blocking(move || link.iter().try_for_each(|link| link.set_port_mark(true))).await;
+                result.context("cannot add an alternative name to the interface")?;
+            }
+            Defect::DisplacedCache | Defect::StaleCache => self.update_flow_cache(file, id).await,
             Defect::NoIsolation(..) => {
                 let sides = inspection.sides.clone().map(|side| Some(side?.link));
                 self.install_isolation(id, sides, defect.get_exposed_side()).await?;

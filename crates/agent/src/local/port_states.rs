@@ -35,7 +35,6 @@ impl PortFaults {
         members: &SharedMembers,
     ) -> Self {
         let mut disconnections = status.map(|status| status.disconnections.clone()).unwrap_or_default();
-        disconnections.extend(record.list_lost_interfaces());
         if status.is_none() {
             disconnections.push(format!("not attached: {}", failure.unwrap_or("the agent is attaching it")));
         }

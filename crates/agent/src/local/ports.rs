@@ -38,7 +38,7 @@ const CACHED_FILE_NAME: &str = "ports-with-flow-caches.json";
 const REFUSAL_NAME: &str = "start-and-stop-the-later-release-before-a-downgrade";
 const FORMAT_VERSION: u32 = 1;
 
-/// A name can pass to another VM's interface. Within one boot, an interface index does not.
+/// A name can pass to another VM's interface, and an index to one from another network namespace; see [`Self::read_links`].
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct PortRecord {
     pub spec: PortSpec,
@@ -65,10 +65,15 @@ impl PortRecord {
             || self.iter_sockets().any(|path| other.iter_sockets().any(|other_path| is_same_socket(other_path, path)))
     }
 
-    /// Describes each interface that was deleted, or replaced by another of its name, since the attachment.
+    /// Describes each interface whose index is free. It does not block.
     pub fn list_lost_interfaces(&self) -> Vec<String> {
+        self.describe_lost_interfaces(is_deleted)
+    }
+
+    /// `is_lost` gets an interface index.
+    pub fn describe_lost_interfaces(&self, is_lost: impl Fn(u32) -> bool) -> Vec<String> {
         let sides = [&self.spec.tap, &self.spec.uplink].into_iter().zip(self.interface_indexes);
-        let lost = sides.filter_map(|(name, index)| name.as_ref().zip(index)).filter(|&(_, index)| is_deleted(index));
+        let lost = sides.filter_map(|(name, index)| name.as_ref().zip(index)).filter(|&(_, index)| is_lost(index));
         lost.map(|(name, _)| format!("{name}: the interface was deleted after the port was attached; a new one has no filter until `port attach`")).collect()
     }
 
@@ -463,7 +468,7 @@ async fn run_detachment(node: Arc<AgentNode>, id: PortId) -> Result<Json<Port>> 
     node.ports.detachments.replace_detachment(&id, detachment);
     node.ports.detach_port(&node.datapath, &mut file, &id).await.map_err(describe_refusal)?;
     node.update_flow_cache(&file, &id).await;
-    if let Ok(([Some(guest), _], _)) = run_blocking(move || record.read_links()).await
+    if let Ok([Some(guest), _]) = run_blocking(move || record.remove_marks()).await
         && let Err(error) =
             IsolatedLink::new(guest, true, node.list_cache_program_ids()).replace_program_by_filters().await
     {

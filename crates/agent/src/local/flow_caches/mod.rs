@@ -11,7 +11,7 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_datapath::{FlowCache, FlowCacheAttachment, FlowCacheMode, FlowCacheProgram, PortId};
-use epochwall_host_network::{LinkState, run_blocking};
+use epochwall_host_network::run_blocking;
 use epochwall_protocol::messages::SessionSecret;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -200,8 +200,9 @@ impl AgentNode {
 
     async fn create_cache(&self, id: &PortId, port: &PortRecord) -> Result<()> {
         let indexes = port.get_both_indexes().context("a side is no interface")?;
-        let uplink =
-            run_blocking(move || LinkState::read_by_index(indexes[1])).await?.context("the uplink was deleted")?;
+        let record = port.clone();
+        let ([guest, uplink], _) = run_blocking(move || record.read_links()).await?;
+        let (_, uplink) = guest.zip(uplink).context("an interface was deleted")?;
         ensure!(!uplink.is_tap(), "the uplink is a TAP; use one end of a veth pair");
         let program = spawn_blocking(move || FlowCacheProgram::load(indexes)).await??;
         let attachment = program.get_attachment();
