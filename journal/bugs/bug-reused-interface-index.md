@@ -10,6 +10,7 @@
   its flow cache, which redirects by index.
 - **Rejected.** Forgetting an index at its deletion, which the agent misses while it is down, and which looks the same as a move
   to another namespace and back.
+  Detaching the cache's program while the interface is away: that returns with the program, which then counts as a foreign one.
 - **Tests.** Case: `reused_index_takes_foreign_interface`.
 - **Cost.** One netlink request for each interface at an attachment. An interface that was renamed under release 0.4 counts as
   deleted. One with both the index and the name of a deleted one is still taken for it.

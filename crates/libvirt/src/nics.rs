@@ -69,7 +69,6 @@ mod tests {
             mtu: None,
             script: None,
             alias: None,
-            is_link_down: false,
             is_host_device: false,
         };
         let domain = Domain { name: "web".into(), uuid: "1".into(), ..Domain::default() };

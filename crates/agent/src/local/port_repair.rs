@@ -206,7 +206,8 @@ impl AgentNode {
                 let result = run_blocking(move || link.iter().try_for_each(|link| link.set_port_mark(true))).await;
                 result.context("cannot add an alternative name to the interface")?;
             }
-            Defect::DisplacedCache | Defect::StaleCache => self.update_flow_cache(file, id).await,
+            Defect::StaleCache => self.stop_flow_cache(id),
+            Defect::DisplacedCache => self.update_flow_cache(file, id).await,
             Defect::NoIsolation(..) => {
                 let sides = inspection.sides.clone().map(|side| Some(side?.link));
                 self.install_isolation(id, sides, defect.get_exposed_side()).await?;

@@ -22,6 +22,8 @@ use super::ports::{PortFile, PortRecord};
 use crate::descriptor_store::{list_inherited_maps, remove_map, store_map};
 use crate::{AgentNode, DirectoryLock};
 
+const LOST_INTERFACE_REASON: &str = "an interface was deleted";
+
 pub(crate) struct FlowCacheRegistry {
     mode: FlowCacheMode,
     /// As recorded. Those that the datapath lacks are inactive.
@@ -198,11 +200,17 @@ impl AgentNode {
         }
     }
 
+    /// Keeps the record of the program, which an interface still has when it returns from another network namespace.
+    pub(super) fn stop_flow_cache(&self, id: &PortId) {
+        self.datapath.remove_flow_cache(id);
+        self.flow_caches.failures.lock().insert(id.clone(), LOST_INTERFACE_REASON.to_owned());
+    }
+
     async fn create_cache(&self, id: &PortId, port: &PortRecord) -> Result<()> {
         let indexes = port.get_both_indexes().context("a side is no interface")?;
         let record = port.clone();
         let ([guest, uplink], _) = run_blocking(move || record.read_links()).await?;
-        let (_, uplink) = guest.zip(uplink).context("an interface was deleted")?;
+        let (_, uplink) = guest.zip(uplink).context(LOST_INTERFACE_REASON)?;
         ensure!(!uplink.is_tap(), "the uplink is a TAP; use one end of a veth pair");
         let program = spawn_blocking(move || FlowCacheProgram::load(indexes)).await??;
         let attachment = program.get_attachment();
