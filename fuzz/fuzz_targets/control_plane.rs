@@ -15,7 +15,7 @@ use epochwall_state::command::{Command, Request};
 use epochwall_state::{State, Tables};
 use epochwall_store_core::leader::LeaderConfig;
 use epochwall_store_core::shard::ShardCount;
-use epochwall_store_core::{StoreAction, ShardedNode};
+use epochwall_store_core::{ShardedNode, StoreAction};
 
 const HISTORY: HistoryId = 1;
 const TERM: Term = Term(1);
@@ -54,7 +54,10 @@ impl Cluster {
         let config = RelayConfig { location: create_location("r"), capacity: 10, body_cache_limit_bytes: 1 << 10 };
         let mut relay = Relay::new(config);
         relay.handle_store_link_opened(RELAY_LINK, create_id("store"), now);
-        let mut store = ShardedNode::new(LeaderConfig { fencer: FencerConfig::default(), secret: [1; 32], shard_count: ShardCount::from_limit(2) }, 1 << 12);
+        let mut store = ShardedNode::new(
+            LeaderConfig { fencer: FencerConfig::default(), secret: [1; 32], shard_count: ShardCount::from_limit(2) },
+            1 << 12,
+        );
         store.restore_state(State::from(Tables::new(HISTORY, Duration::from_secs(5))));
         store.handle_raft_status(Some(TERM), Vec::new(), now);
         store.handle_relay_link_opened(RELAY_LINK, create_id("r"), false, now);
@@ -93,7 +96,13 @@ impl Cluster {
             cluster.handle_event(Event::Agent(link, AgentToRelay::Subscribe { is_primary: true }));
         }
         assert!(cluster.relay.count_hosts() == (2, 0) && cluster.relay.has_leader());
-        let hello = Hello { history: HISTORY, term: TERM, location: create_location("s"), capacity: 10 };
+        let hello = Hello {
+            history: HISTORY,
+            term: TERM,
+            location: create_location("s"),
+            capacity: 10,
+            former_hosts: Default::default(),
+        };
         cluster.handle_event(Event::Relay(RelayToStore::Hello(hello)));
         let events = vec![(0, HostEvent::Attached { host: create_id("a"), is_primary: false })];
         cluster.handle_event(Event::Relay(RelayToStore::Hosts(HostBatch { events, ..HostBatch::default() })));

@@ -8,6 +8,7 @@
 
 **Fix.** Each of those runs on a blocking thread, and a [lint](../agent-event-thread.md) bans such calls. A port command runs to its end even if its client disconnects, and a takeover waits for it, so the file and the datapath stay equal.
 A handshake waits 500 ms for the check of the certificate files, and then uses the last credentials.
+The loaded credentials have a lock of their own, which no file access holds.
 
 **Rejected.** Answering a port command before its write: a crash would lose a port that was confirmed.
 

@@ -33,6 +33,21 @@ const ELECTION_ALLOWANCE: Duration = Duration::from_secs(3);
 const FAILOVER_ELECTION_ALLOWANCE: Duration = Duration::from_millis(500);
 /// How long after the deadline a forwarded request still waits for the leader's 504, which has the details.
 const FORWARDING_GRACE: Duration = Duration::from_millis(500);
+/// Forwarding can triple the size of a query, and the leader accepts 16 KiB of headers over HTTP/2.
+const MAX_TARGET_BYTES: usize = 4 << 10;
+
+/// Refuses a request that a follower could not forward. The other forwarded headers have limits of their own.
+pub fn check_forwarded_size(request: &Parts) -> Result<()> {
+    let target_bytes = request.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    let size_bytes = target_bytes + request.headers.get(AUTHORIZATION).map_or(0, |value| value.len());
+    // The follower has checked the request before it encoded the query again.
+    if size_bytes > MAX_TARGET_BYTES && !request.headers.contains_key(FORWARDED_TERM_HEADER) {
+        return Err(ApiError::invalid(format!(
+            "the path, the query and the Authorization header have {size_bytes} bytes; the limit is {MAX_TARGET_BYTES}"
+        )));
+    }
+    Ok(())
+}
 
 pub fn get_election_allowance(headers: &HeaderMap) -> Duration {
     if headers.contains_key(FAILOVER_HEADER) { FAILOVER_ELECTION_ALLOWANCE } else { ELECTION_ALLOWANCE }

@@ -56,6 +56,7 @@ pub async fn handle_request(State(api): State<Arc<Api>>, route: MatchedPath, req
 }
 
 async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, body: &mut Body) -> Result<Call> {
+    dispatch::check_forwarded_size(request)?;
     let digest = read_token_digest(&request.headers)?;
     let parameters = CommonParameters::parse(request, operation)?;
     let deadline = Instant::now() + parameters.timeout;

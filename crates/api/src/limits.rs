@@ -19,6 +19,7 @@ use crate::jobs::JobQueue;
 
 /// A tenant may spend this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
+const WRITE_RATE_UNIT: &str = "changes per second (quota changes_per_second)";
 /// The writes of a burst are proposed at this multiple of the tenant's rate, apart from the first
 /// [`UNPACED_BURST`]'s worth. Otherwise their updates would queue ahead of every other tenant's.
 const PACED_RATE_FACTOR: u32 = 2;
@@ -129,10 +130,15 @@ impl TenantPermit {
     }
 
     /// Charges a request that makes `change_count` changes beyond the one for which it was admitted. They may exceed the burst,
-    /// and then delay the tenant's next writes.
-    pub fn charge_further_changes(&self, change_count: usize) {
-        let cost = Duration::from_secs(change_count as u64) / self.quota.changes_per_second.max(1);
-        self.tenant.writes.lock().charge(cost, read_authority_clock());
+    /// and then delay the tenant's next writes. Refuses the request if another has exceeded it since the admission.
+    pub fn charge_further_changes(&self, change_count: usize) -> Result<()> {
+        let (rate, mut writes) = (self.quota.changes_per_second, self.tenant.writes.lock());
+        let now = read_authority_clock();
+        writes
+            .acquire(Duration::ZERO, BURST, now)
+            .map_err(|delay| self.tenant.describe_limit(delay, rate, WRITE_RATE_UNIT))?;
+        writes.charge(Duration::from_secs(change_count as u64) / rate.max(1), now);
+        Ok(())
     }
 
     /// Charges a request whose small body makes the log carry `size_bytes` as if it had uploaded them.
@@ -188,7 +194,7 @@ impl Limits {
         let tenant = self.0.lock().entry(tenant.clone()).or_insert_with(create_limits).clone();
         let read_rate = quota.changes_per_second.saturating_mul(READS_PER_CHANGE).max(MIN_READS_PER_SECOND);
         let (limiter, rate, unit) = match is_write {
-            true => (&tenant.writes, quota.changes_per_second, "changes per second (quota changes_per_second)"),
+            true => (&tenant.writes, quota.changes_per_second, WRITE_RATE_UNIT),
             false => (&tenant.reads, read_rate, "reads per second (derived from quota changes_per_second)"),
         };
         let result = limiter.lock().acquire(Duration::from_secs(1) / rate.max(1), BURST, read_authority_clock());
@@ -216,6 +222,15 @@ mod tests {
         let permits: Vec<_> = (0..30_000).map_while(|_| limits.admit(&tenant, quota, true).ok()).collect();
         assert_eq!(permits.len(), 30_000);
         assert!(REQUEST_BUDGET_BYTES / compute_min_reservation(Quota::default(), true) >= 200 * 30);
+    }
+
+    #[test]
+    fn only_one_of_several_admitted_transactions_exceeds_the_burst() {
+        let (limits, tenant) = (Limits::default(), "acme".parse().unwrap());
+        let quota = Quota { changes_per_second: 2, ..Quota::default() };
+        let [first, second] = [(); 2].map(|()| limits.admit(&tenant, quota, true).unwrap());
+        first.charge_further_changes(6_000).unwrap();
+        assert_eq!(second.charge_further_changes(63).unwrap_err().0.get_code(), "rate-limited");
     }
 
     #[test]

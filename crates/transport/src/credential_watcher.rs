@@ -28,7 +28,7 @@ impl Endpoint {
             let directories = list_directories(self.credentials.get_config());
             let watch_all = || directories.iter().map(|path| watch_directory(path)).collect::<io::Result<Vec<_>>>();
             let watches = events.as_mut().and_then(|events| Some((events, watch_all().ok()?)));
-            self.credential_checks.run_check(&self.credentials);
+            self.credentials.get_current();
             tokio::time::sleep(CHECK_INTERVAL).await;
             if let Some((events, _watches)) = watches {
                 tokio::select! {

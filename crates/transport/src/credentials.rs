@@ -169,6 +169,9 @@ fn read_file_stamps(config: &TransportConfig) -> FileStamps {
 /// The newest valid credentials. The files are checked when a connection needs them, so no timer runs.
 pub(crate) struct CredentialStore {
     config: TransportConfig,
+    /// Never locked during a file access.
+    credentials: Mutex<Arc<Credentials>>,
+    /// Locked during a reload.
     state: Mutex<StoreState>,
     registry: LinkRegistry,
     /// Changes with each reload.
@@ -176,8 +179,7 @@ pub(crate) struct CredentialStore {
 }
 
 struct StoreState {
-    credentials: Arc<Credentials>,
-    /// Taken before `credentials` was read, so a concurrent replacement causes another reload.
+    /// Taken before the credentials were read, so a concurrent replacement causes another reload.
     loaded_stamps: FileStamps,
     /// The files that were last rejected. They are retried, as the cause may be transient, but logged only once.
     rejected_stamps: Option<FileStamps>,
@@ -190,9 +192,9 @@ impl CredentialStore {
         own_expiry: OwnExpiry,
     ) -> Result<Self, TransportError> {
         let loaded_stamps = read_file_stamps(config);
-        let credentials = Arc::new(Credentials::load(config, own_expiry)?);
-        let state = Mutex::new(StoreState { credentials, loaded_stamps, rejected_stamps: None });
-        Ok(Self { config: config.clone(), state, registry, reloads: watch::Sender::new(()) })
+        let credentials = Mutex::new(Arc::new(Credentials::load(config, own_expiry)?));
+        let state = Mutex::new(StoreState { loaded_stamps, rejected_stamps: None });
+        Ok(Self { config: config.clone(), credentials, state, registry, reloads: watch::Sender::new(()) })
     }
 
     pub(crate) fn get_config(&self) -> &TransportConfig {
@@ -208,7 +210,7 @@ impl CredentialStore {
     }
 
     pub(crate) fn get_loaded(&self) -> Arc<Credentials> {
-        Arc::clone(&self.state.lock().credentials)
+        Arc::clone(&self.credentials.lock())
     }
 
     /// Reloads changed files first. Invalid files, as in the middle of a rotation, leave the old credentials in use.
@@ -216,13 +218,16 @@ impl CredentialStore {
         let stamps = read_file_stamps(&self.config);
         let mut state = self.state.lock();
         if stamps != state.loaded_stamps {
-            match self.load_replacement(&state.credentials.identity) {
+            let previous = self.get_loaded();
+            match self.load_replacement(&previous.identity) {
                 Ok(credentials) => {
                     tracing::info!(serial = credentials.identity.serial, "reloaded the TLS credentials");
-                    if credentials.identity.serial != state.credentials.identity.serial {
+                    let mut loaded = self.credentials.lock();
+                    if credentials.identity.serial != previous.identity.serial {
                         self.registry.record_rotation(&credentials.identity.serial);
                     }
-                    state.credentials = Arc::new(credentials);
+                    *loaded = Arc::new(credentials);
+                    drop(loaded);
                     state.loaded_stamps = stamps;
                     self.reloads.send_replace(());
                 }
@@ -232,7 +237,7 @@ impl CredentialStore {
                 Err(_) => {}
             }
         }
-        Arc::clone(&state.credentials)
+        self.get_loaded()
     }
 
     fn load_replacement(&self, current: &Identity) -> Result<Credentials, TransportError> {

@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::certificates::{AUTHORITY_NAME, get_certificate_path, get_key_path};
-use crate::credential_checks::CredentialChecks;
 use crate::credentials::{CredentialStore, OwnExpiry};
 use crate::destinations::Destinations;
 use crate::handshake::run_client_handshake;
@@ -79,7 +78,8 @@ pub struct Service {
 #[derive(Clone)]
 pub struct Endpoint {
     pub(crate) credentials: Arc<CredentialStore>,
-    pub(crate) credential_checks: Arc<CredentialChecks>,
+    /// Held during an agent's check of its files, so that a stalled disk occupies one thread.
+    pub(crate) credential_check_permit: Arc<tokio::sync::Mutex<()>>,
     pub(crate) registry: LinkRegistry,
     /// Keyed by service name.
     pub(crate) service_runtimes: Arc<Mutex<HashMap<&'static str, Vec<Handle>>>>,
@@ -99,7 +99,7 @@ impl Endpoint {
         let registry = LinkRegistry::load(config.get_renewal_file().with_extension("revoked"))?;
         let credentials = Arc::new(CredentialStore::load(config, registry.clone(), own_expiry)?);
         Ok(Self {
-            credential_checks: Arc::new(CredentialChecks::new(&credentials)),
+            credential_check_permit: Arc::default(),
             credentials,
             registry,
             service_runtimes: Arc::default(),

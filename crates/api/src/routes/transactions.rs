@@ -1,5 +1,7 @@
 //! Writes several policies and address sets in one entry.
 
+use std::sync::Arc;
+
 use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -11,6 +13,7 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 use epochwall_state::command::Command;
 use epochwall_state::{Resource, State, TransactionWrite};
+use tokio::sync::{RwLock, RwLockReadGuard};
 use tokio::time::timeout_at;
 
 use crate::call::{CallExtension, parse_json_object};
@@ -45,17 +48,17 @@ pub async fn submit_transaction(Extension(call): CallExtension) -> Result<Respon
     ids.iter().try_for_each(|id| call.caller.require_policy_access(id))?;
     let resources = writes.iter().filter_map(|write| Resource::from_dependency(write.command.get_dependency_id()?));
     call.set_source_revisions(resources.zip(sources))?;
-    call.admission.iter().for_each(|admission| admission.charge_further_changes(writes.len() - 1));
+    call.admission.iter().try_for_each(|admission| admission.charge_further_changes(writes.len() - 1))?;
     let mut subjects = Vec::from_iter(writes.iter().filter_map(|write| write.command.get_dependency_id()));
     subjects.sort();
     subjects.dedup();
     // An upload of one of them would otherwise begin again after each transaction.
-    let mut guards = Vec::new();
-    for id in &subjects {
-        let guard = timeout_at(call.deadline, call.api.store.get_write_lock(id).read_owned()).await;
-        let detail = || format!("a large write of {id} delayed the transaction past timeout_ms");
-        guards.push(guard.map_err(|_| ApiError::timeout(detail()).with_unknown_state())?);
-    }
+    let locks = Vec::from_iter(subjects.iter().map(|id| call.api.store.get_write_lock(id)));
+    let mut awaited_index = 0;
+    let guards = timeout_at(call.deadline, acquire_read_locks(&locks, &mut awaited_index)).await.map_err(|_| {
+        let detail = format!("a large write of {} delayed the transaction past timeout_ms", subjects[awaited_index]);
+        ApiError::timeout(detail).with_unknown_state()
+    })?;
     let compute_work = |state: &State| writes.iter().map(|write| compute_index_work(state, &write.command)).sum();
     let result = call.commit_with_work(Command::Transact(writes.clone()), Some(&compute_work)).await;
     drop(guards);
@@ -67,6 +70,25 @@ pub async fn submit_transaction(Extension(call): CallExtension) -> Result<Respon
         }
     }
     call.await_completion(result?, Completion::Acknowledged).await
+}
+
+/// Holds no lock while it waits for the one at `awaited_index`, so that the writers of the others do not wait too.
+async fn acquire_read_locks<'a>(
+    locks: &'a [Arc<RwLock<()>>],
+    awaited_index: &mut usize,
+) -> Vec<RwLockReadGuard<'a, ()>> {
+    let mut awaited_guard = None;
+    loop {
+        let try_lock = |(index, lock): (usize, &'a Arc<RwLock<()>>)| {
+            awaited_guard.take_if(|_| index == *awaited_index).map_or_else(|| lock.try_read().map_err(|_| index), Ok)
+        };
+        match locks.iter().enumerate().map(try_lock).collect() {
+            Ok(guards) => return guards,
+            Err(index) => *awaited_index = index,
+        }
+        drop(awaited_guard.take());
+        awaited_guard = Some(locks[*awaited_index].read().await);
+    }
 }
 
 fn compute_index_work(state: &State, command: &Command) -> IndexWork {
@@ -137,4 +159,26 @@ fn parse_write(write: &types::TransactionWrite) -> Result<(Id, SourceFields, Tra
     };
     source.validate()?;
     Ok((subject, source, TransactionWrite { command, expected_version: write.if_match.map(Revision) }))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn transaction_holds_no_lock_while_it_waits_for_another() {
+        let (locks, mut awaited_index) = ([Arc::new(RwLock::new(())), Arc::new(RwLock::new(()))], 0);
+        let second_writer = locks[1].try_write().unwrap();
+        let mut acquisition = Box::pin(acquire_read_locks(&locks, &mut awaited_index));
+        assert!(acquisition.as_mut().now_or_never().is_none());
+        let first_writer = locks[0].try_write().expect("the first lock is free");
+        drop(second_writer);
+        assert!(acquisition.as_mut().now_or_never().is_none());
+        assert!(locks[1].try_write().is_ok());
+        drop(first_writer);
+        let guards = acquisition.now_or_never().expect("both locks are free");
+        assert!(guards.len() == 2 && locks.iter().all(|lock| lock.try_write().is_err()));
+    }
 }

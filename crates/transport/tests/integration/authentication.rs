@@ -183,6 +183,7 @@ async fn agent_opens_links_and_runs_its_tasks_while_a_read_of_its_credentials_is
     for _ in 0..2 {
         connect_to_store(&agent, &listener).await.unwrap();
     }
+    assert_eq!(agent.get_identity().role, Role::Agent);
     let _ = finished_sender.send(());
     end_stall.join().unwrap().expect("the handshakes waited for the read");
 }
