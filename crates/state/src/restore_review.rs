@@ -73,6 +73,13 @@ impl Tables {
         }
     }
 
+    /// Returns the last revision that these tables can share with the earlier `history`. That is a source of a restore, or it
+    /// was itself restored from one, and has been replaced since.
+    pub fn find_branch_revision(&self, history: HistoryId) -> Option<Revision> {
+        let source = self.restore_sources.iter().rfind(|source| source.history <= history);
+        source.filter(|_| history < self.history).map(|source| source.revision)
+    }
+
     pub fn awaits_restore_review(&self) -> bool {
         self.find_unaccepted_restore().is_some() || self.are_sessions_held() || !self.suspended_tokens.is_empty()
     }
@@ -89,8 +96,8 @@ impl State {
 
     /// An acceptance does not cover the VMs of a host that the store did not know.
     pub(super) fn reopen_restore_review(&mut self, history: HistoryId) -> Result<Outcome, Refusal> {
-        let source = self.restore_sources.iter().find(|source| source.history == history).ok_or(Refusal::Void)?;
-        let revision = source.revision.min(self.find_unaccepted_restore().unwrap_or(source.revision));
+        let source_revision = self.find_branch_revision(history).ok_or(Refusal::Void)?;
+        let revision = source_revision.min(self.find_unaccepted_restore().unwrap_or(source_revision));
         self.tables.restore_review.get_or_insert_default().unaccepted_revision = Some(revision);
         self.accept()
     }

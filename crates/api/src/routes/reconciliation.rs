@@ -213,7 +213,10 @@ async fn collect_reports(call: &Call) -> Result<Reports> {
 /// Lists the hosts that are known to have joined after the backup, and that `tables` lacks.
 fn list_lost_hosts(call: &Call, tables: &Tables) -> Result<Vec<UnreportedHost>> {
     let mut ids = BTreeSet::from_iter(call.api.store.read_leader(|leader, _, _| leader.list_lost_hosts())?);
-    tables.hosts.iter().for_each(|host| _ = ids.remove(&host.id));
+    // A host that was removed before the backup may have joined again after it.
+    let has_joined =
+        |host: &&Host| !host.is_removed || host.session_end.is_some_and(|(_, end)| end.0 >= tables.history);
+    tables.hosts.iter().filter(has_joined).for_each(|host| _ = ids.remove(&host.id));
     let reason = "it joined after the backup, and cannot be asked until it has a session again";
     Ok(ids.into_iter().map(|host| UnreportedHost { host, reason: reason.to_owned() }).collect())
 }

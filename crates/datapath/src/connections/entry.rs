@@ -103,7 +103,7 @@ pub(crate) enum Origins {
 pub(super) struct Stamp {
     /// The epoch of the connection's first packet, or zero if it is unknown.
     pub opened_epoch: u64,
-    /// Orders the TCP connections of that epoch.
+    /// Orders the TCP connections of that epoch. It starts at 1; see [`Self::marks_assumed_origin`].
     pub opened_time: u64,
     /// Twice the last epoch in which the entry decided a packet, plus one if that was on this host.
     pub last_use: u64,

@@ -83,7 +83,7 @@ impl ConnectionStore {
         match (imported.get_origins(), exporter) {
             _ if imported.is_outdated() => {}
             (Origins::Provisional, Exporter::Peer | Exporter::EarlierPeer) => imported.set_origins(Origins::Both),
-            (Origins::One, Exporter::EarlierPeer) => imported.mark_outdated(),
+            (Origins::One | Origins::Assumed, Exporter::EarlierPeer) => imported.mark_outdated(&mut stamp),
             // The time of its first packet is unknown.
             (Origins::Provisional, Exporter::EarlierProcess) => self.provisional_since = Some(0),
             _ => {}
@@ -125,12 +125,14 @@ impl ConnectionStore {
         } else if self.get(index).get_origin() != imported.get_origin() {
             self.merge_reversed_connection(index, imported, stamp, is_newer && exporter == Exporter::EarlierProcess);
         } else {
-            (stamp.opened_epoch, stamp.opened_time) = stamp.get_opening().max(own_stamp.get_opening());
+            if !(stamp.marks_assumed_origin() && exporter == Exporter::EarlierProcess) {
+                (stamp.opened_epoch, stamp.opened_time) = stamp.get_opening().max(own_stamp.get_opening());
+            }
             // An origin that either side is sure of holds for both.
             if imported.is_outdated() && exporter != Exporter::EarlierProcess && self.get(index).has_one_tcp_origin() {
-                imported.set_origins(Origins::One);
+                imported.set_origins(self.get(index).get_origins());
             } else if self.get(index).is_outdated() && imported.has_one_tcp_origin() {
-                self.confirm_origin(index);
+                self.update_entry(index, |entry| entry.set_origins(imported.get_origins()));
                 self.get_mut(index).generation = 0;
             }
             match is_newer {

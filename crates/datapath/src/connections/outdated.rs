@@ -7,7 +7,7 @@
 use epochwall_policy::protocol;
 
 use super::chunk::Record;
-use super::entry::{Entry, Origins};
+use super::entry::{Entry, Origins, Stamp};
 use super::store::ConnectionStore;
 
 impl Entry {
@@ -16,14 +16,23 @@ impl Entry {
         self.get_origins() == Origins::Provisional && self.key.get_protocol() == protocol::TCP
     }
 
-    pub(super) fn mark_outdated(&mut self) {
+    /// `stamp` is this entry's, and keeps whether its origin was assumed.
+    pub(super) fn mark_outdated(&mut self, stamp: &mut Stamp) {
         if self.has_one_tcp_origin() {
+            stamp.opened_time = if self.has_assumed_origin() { 0 } else { stamp.opened_time.max(1) };
             self.set_origins(Origins::Provisional);
         }
     }
 
     pub(super) fn has_one_tcp_origin(&self) -> bool {
-        self.get_origins() == Origins::One && self.key.get_protocol() == protocol::TCP
+        matches!(self.get_origins(), Origins::One | Origins::Assumed) && self.key.get_protocol() == protocol::TCP
+    }
+}
+
+impl Stamp {
+    /// Whether the outdated entry with this stamp had [`Origins::Assumed`].
+    pub(super) fn marks_assumed_origin(&self) -> bool {
+        self.opened_epoch != 0 && self.opened_time == 0
     }
 }
 
@@ -40,10 +49,12 @@ impl ConnectionStore {
         self.flush_slots();
         for index in 0..self.used_count {
             if self.get(index).expiry != 0 && self.get(index).has_one_tcp_origin() {
+                let mut stamp = self.entries.get_stamps()[index as usize];
                 self.update_entry(index, |entry| {
-                    entry.mark_outdated();
+                    entry.mark_outdated(&mut stamp);
                     entry.generation = 0;
                 });
+                self.entries.get_stamps_mut()[index as usize] = stamp;
                 self.lower_outdated_version(self.entries.get_header().complete_version);
             }
         }
@@ -88,6 +99,7 @@ impl ConnectionStore {
 
     /// Gives the outdated entry at `index` its one origin back.
     pub fn confirm_origin(&mut self, index: u32) {
-        self.update_entry(index, |entry| entry.set_origins(Origins::One));
+        let is_assumed = self.entries.get_stamps()[index as usize].marks_assumed_origin();
+        self.update_entry(index, |entry| entry.set_origins(if is_assumed { Origins::Assumed } else { Origins::One }));
     }
 }

@@ -180,6 +180,7 @@ impl VmState {
                     .is_some_and(|version| was_always_denied(context.gate, reverse, reverse_action, version))
                 {
                     self.connections.confirm_origin(entry_index);
+                    self.judge_assumed_origin(context.gate, entry_index);
                 } else {
                     let action = combine_actions([query.get_entry_action(), reverse_action]);
                     PolicyTracker::override_entry(self.connections.get_mut(entry_index), action);

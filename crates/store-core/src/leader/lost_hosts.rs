@@ -1,4 +1,4 @@
-//! The hosts that had a session in the source of a restore, and that the restored log does not list.
+//! The hosts that had a session in a history that a restore has replaced, and that the restored log does not list.
 
 use std::collections::BTreeMap;
 
@@ -14,9 +14,7 @@ pub(super) struct LostHosts(BTreeMap<Id, HistoryId>);
 
 impl LostHosts {
     pub fn record_session(&mut self, state: &State, host: &Id, history: HistoryId) {
-        if state.restore_sources.iter().any(|source| source.history == history)
-            && state.find_host(host.as_str()).is_none()
-        {
+        if state.find_branch_revision(history).is_some() && state.find_host(host.as_str()).is_none() {
             self.0.insert(host.clone(), history);
         }
     }

@@ -152,6 +152,40 @@ fn guessed_origin_is_reported_and_a_denial_of_the_other_cuts_the_connection_also
     }
 }
 
+/// Returns a host that has kept an adopted connection's entry while another host ran the VM.
+fn keep_adopted_entry(rules: &[Rule], segment: &Packet) -> TestVm {
+    let mut vm = start_adoption(TestVm::new(rules));
+    vm.assert_forwarded(segment);
+    vm.gate.connections.record_gate_version(vm.gate.version);
+    vm.enter_next_epoch();
+    vm.gate.connections.mark_outdated(vm.gate.epoch);
+    vm.set_late_gap(Some(std::time::Duration::ZERO));
+    vm
+}
+
+#[test]
+fn kept_adopted_entry_admits_no_reversed_connection() {
+    let (rules, [local, remote]) = ([allow_port(Egress, 0), allow_port(Ingress, 0)], create_exchange([50_051, 40_000]));
+    let mut vm = keep_adopted_entry(&rules[..1], &local);
+    vm.set_rules(&rules);
+    vm.set_rules(&rules[..1]);
+    vm.assert_dropped(&remote, ConnectionRevoked);
+}
+
+#[test]
+fn kept_adopted_entry_stays_a_guess_if_its_reverse_was_never_allowed() {
+    let rules = [allow_port(Egress, 0), create_rule(Ingress, Action::Deny, 50_051)];
+    let [local, remote] = create_exchange([50_051, 40_000]);
+    for has_packet_before_denial in [false, true] {
+        let mut vm = keep_adopted_entry(&rules[..1], &local);
+        if has_packet_before_denial {
+            vm.assert_forwarded(&remote);
+        }
+        vm.set_rules(&rules);
+        vm.assert_dropped(&remote, ConnectionRevoked);
+    }
+}
+
 #[test]
 fn guess_is_reported_under_enforce_and_needs_a_rule_that_is_added_for_the_other_origin() {
     let (mut log, [local, remote]) = (TestLog::new(100), create_exchange([50_051, 40_000]));

@@ -97,9 +97,15 @@ fn second_restore_keeps_the_earlier_loss_until_it_is_accepted() {
 fn host_of_a_source_reopens_an_accepted_review() {
     let mut fixture = restore_state(&Fixture::new().state, HISTORY.0);
     fixture.accept(Command::AcceptLostChanges);
-    assert_eq!(fixture.refuse(Command::ReopenRestoreReview { history: 2 }), Refusal::Void);
-    fixture.accept(Command::ReopenRestoreReview { history: 1 });
-    assert_eq!(fixture.state.find_unaccepted_restore(), Some(BACKUP));
+    for history in [0, HISTORY.0] {
+        assert_eq!(fixture.refuse(Command::ReopenRestoreReview { history }), Refusal::Void);
+    }
+    // The second is an earlier restore of the same backup.
+    for history in [1, 2] {
+        fixture.accept(Command::ReopenRestoreReview { history });
+        assert_eq!(fixture.state.find_unaccepted_restore(), Some(BACKUP));
+        fixture.accept(Command::AcceptLostChanges);
+    }
 }
 
 #[test]
