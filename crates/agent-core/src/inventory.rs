@@ -93,24 +93,36 @@ impl<I: RuleIndex> Agent<I> {
         match message {
             RelayToAgent::Update(effects) | RelayToAgent::SharedUpdate(effects, _) => {
                 if let Some(last) = effects.last() {
-                    self.record_leader_silence(last.effect.history, Duration::ZERO, None, now);
+                    self.record_leader_silence(last.effect.history, None, None, now);
                 }
             }
             RelayToAgent::Pong(silences) => {
                 for &(history, silence) in silences.iter().flatten() {
-                    self.record_leader_silence(history, silence, self.uplinks.get_ping_time(link), now);
+                    self.record_leader_silence(history, Some(silence), self.uplinks.get_ping_time(link), now);
                 }
             }
             _ => {}
         }
     }
 
-    fn record_leader_silence(&mut self, history: HistoryId, silence: Duration, pinged_at: Option<Time>, now: Time) {
+    /// `silence` is `None` for an update.
+    fn record_leader_silence(
+        &mut self,
+        history: HistoryId,
+        silence: Option<Duration>,
+        pinged_at: Option<Time>,
+        now: Time,
+    ) {
         if self.get_session_key().is_some_and(|key| key.history == history) {
             let contact = &mut self.final_views.leader_contact;
             contact.take_if(|(other, _)| *other != history);
-            contact.get_or_insert((history, LeaderContact::default())).1.record_message(silence, pinged_at, now);
-        } else if let Some(view) = self.final_views.views.get_mut(&history)
+            let (_, contact) = contact.get_or_insert((history, LeaderContact::default()));
+            match silence {
+                Some(silence) => contact.record_message(silence, pinged_at, now),
+                None => contact.record_update(now),
+            }
+        } else if let Some(silence) = silence
+            && let Some(view) = self.final_views.views.get_mut(&history)
             && let Some((mut contact, deadline)) = view.leader_contact.filter(|_| view.lease_deadline.is_some())
         {
             contact.record_end(silence, pinged_at, now);

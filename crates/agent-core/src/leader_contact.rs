@@ -20,17 +20,27 @@ pub(super) struct LeaderContact {
     heard_at: Option<Time>,
     /// A relay has stated that it has heard nothing since `heard_at`.
     has_ended: bool,
+    /// The first pong after an interruption. The leader may have ended before it had sent what the host has missed.
+    resumed_at: Option<Time>,
 }
 
 impl LeaderContact {
-    /// Records an update, whose `silence` is zero, or a pong that answers the ping of `pinged_at`.
+    pub fn record_update(&mut self, now: Time) {
+        (self.heard_at, self.has_ended, self.resumed_at) = (self.heard_at.max(Some(now)), false, None);
+    }
+
+    /// Records a pong that answers the ping of `pinged_at`.
     pub fn record_message(&mut self, silence: Duration, pinged_at: Option<Time>, now: Time) {
         self.proven_at = self.proven_at.max(pinged_at.and_then(|time| time.checked_sub(silence)));
         let heard_at = now.saturating_sub(silence);
         // A relay's earlier contact is not the host's if the host was cut off then, or kept the leader through another relay.
         let continues =
             |last: Time| (last.saturating_sub(RELAY_DISCONNECT_TIMEOUT)..=last + MESSAGE_INTERVAL).contains(&heard_at);
-        if silence < RELAY_STALL_TIMEOUT || self.heard_at.is_some_and(continues) {
+        let is_interrupted = self.heard_at.is_some_and(|last| pinged_at.unwrap_or(now) > last + MESSAGE_INTERVAL);
+        let is_current = silence < RELAY_STALL_TIMEOUT
+            && (!is_interrupted || heard_at >= *self.resumed_at.get_or_insert(heard_at) + STORE_LINK_TIMEOUT);
+        if is_current || self.heard_at.is_some_and(continues) {
+            self.resumed_at = None;
             (self.heard_at, self.has_ended) = (self.heard_at.max(Some(heard_at)), silence >= STORE_LINK_TIMEOUT);
         }
     }
@@ -68,5 +78,17 @@ mod tests {
         assert_eq!(record_message(4, Some(26), 26), (Some(78_000), 78_000));
         // After an isolation, the host reaches a relay that had the leader until a second ago.
         assert_eq!(record_message(1, Some(61), 61), (Some(40_000), 78_000));
+    }
+
+    #[test]
+    fn pong_after_an_isolation_is_a_contact_only_if_the_leader_has_outlived_it() {
+        let mut contact = LeaderContact::default();
+        contact.record_update(Time::from_secs(10));
+        let mut record_pong = |silence, now| {
+            contact.record_message(Time::from_secs(silence), Some(Time::from_secs(now)), Time::from_secs(now));
+            contact.heard_at.unwrap().as_secs()
+        };
+        assert_eq!([record_pong(0, 60), record_pong(0, 61), record_pong(4, 65)], [10; 3]);
+        assert_eq!(record_pong(0, 70), 70);
     }
 }

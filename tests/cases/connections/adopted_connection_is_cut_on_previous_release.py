@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""During an upgrade, a live migration to an agent of release 0.4 cuts every adopted connection, and a migration back does not restore it.
+"""During an upgrade, a live migration to an agent of release 0.4 cuts every adopted connection.
 
 Trigger: host-0 runs this release, and host-1 still runs 0.4 ($EPOCHWALL_0_4_BINARY). host-0 adopts an outbound TCP connection, which the
 egress rule allows. The VM migrates to host-1 without any fault or rule change.

@@ -136,6 +136,7 @@ fn every_field_of_a_bulk_load_follows_the_table_of_roles() {
     let fields = [
         ("address_sets", json!([{"id": "loader.set", "addresses": []}]), false),
         ("policies", json!([{"id": "loader.empty", "rules": []}]), false),
+        ("expected_address_sets", json!([{"id": "loader.absent", "version": 0}]), false),
         ("expected_policies", json!([{"id": "loader.absent", "version": 0}]), false),
         ("vms", json!([{"id": "loader-new", "tenant": "loader", "policies": []}]), true),
         ("vm_patches", json!([{"id": "loader-vm", "patch": {}}]), true),
