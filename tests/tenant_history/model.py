@@ -101,6 +101,9 @@ def apply_write(old, write, revision):
             if "additional_nics" in fields
             else spec.nics
         )
+        # A VM that changes its tenant inherits no list with a policy of the former one.
+        if fields.get("tenant", spec.tenant) != spec.tenant and spec.tenant in map(get_owner, spec.policies):
+            spec = spec._replace(policies=())
         spec = spec._replace(
             tenant=fields.get("tenant", spec.tenant),
             nics=nics,

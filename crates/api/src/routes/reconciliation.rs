@@ -214,8 +214,7 @@ async fn collect_reports(call: &Call) -> Result<Reports> {
 fn list_lost_hosts(call: &Call, tables: &Tables) -> Result<Vec<UnreportedHost>> {
     let mut ids = BTreeSet::from_iter(call.api.store.read_leader(|leader, _, _| leader.list_lost_hosts())?);
     // A host that was removed before the backup may have joined again after it.
-    let has_joined =
-        |host: &Host| !host.is_removed || host.session_end.is_some_and(|(_, end)| end.0 >= tables.history);
+    let has_joined = |host: &Host| !host.is_removed || host.session_end.is_some_and(|(_, end)| end.0 >= tables.history);
     tables.hosts.iter().filter(|host| has_joined(host)).for_each(|host| _ = ids.remove(&host.id));
     let reason = "it joined after the backup, and cannot be asked until it has a session again";
     Ok(ids.into_iter().map(|host| UnreportedHost { host, reason: reason.to_owned() }).collect())

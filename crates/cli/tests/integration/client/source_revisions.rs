@@ -83,7 +83,8 @@ fn every_kind_of_resource_refuses_late_and_unnumbered_writes() {
 
 #[test]
 fn transaction_and_bulk_load_with_one_late_item_change_nothing() {
-    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_user(json!({"id": "whole-delegate", "role": "delegate"})));
+    let (operator, tenant) =
+        (SHARED.get_operator(), SHARED.create_user(json!({"id": "whole-delegate", "role": "delegate"})));
     let tenant = tenant.with_header("epochwall-tenant", "whole");
     let load = |[set, policy, vm]: [u64; 3]| {
         let bulk = json!({"address_sets": [{"id": "whole.set", "addresses": [], "source_revision": set}],
