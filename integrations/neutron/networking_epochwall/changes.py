@@ -28,6 +28,8 @@ TRACKED_COLUMNS: dict[sa.FromClause, set[str]] = {
 }
 # These rows are recorded before they are inserted, and the others afterwards.
 EARLY_INSERTION_TABLES = (*PORT_CHILD_TABLES, records.BINDINGS, records.ADDRESSES)
+# Its revocation withholds nothing. It only makes the deletion wait until no unbound host forwards.
+INACTIVE_BINDING_GRANT = "inactive-binding"
 
 
 class Operation(Enum):
@@ -49,6 +51,8 @@ class Changes:
     added_policy_counts: Counter[str] = field(default_factory=Counter)
     """By project, as its quota counts them. So is `added_rule_counts`."""
     added_rule_counts: Counter[str] = field(default_factory=Counter)
+    unenforced_policies: set[Resource] = field(default_factory=set)
+    """A port has joined them, and an earlier request has not enforced them. The quota must have room for them too."""
 
 
 @dataclass(frozen=True)
@@ -94,6 +98,7 @@ class RowRecorder:
         self._changed_port_ids: set[str] = set()
         self._rebound_port_ids: set[str] = set()
         self._unbound_port_ids: set[str] = set()
+        self._inactive_deletion_port_ids: set[str] = set()
         self._dhcp_network_ids: set[str] = set()
         self._new_groups: set[Resource] = set()
         self._added_item_counts: Counter[Resource] = Counter()
@@ -147,7 +152,7 @@ class RowRecorder:
         for resource in changes.written:
             if resource.kind == Kind.ADDRESS_SET:
                 validation.validate_address_count(connection, resource.neutron_id)
-        # Even a read can create a project's default group. The first port that needs it writes it.
+        # Even a read can create a project's default group. The first port that needs it counts it and writes it.
         changes.deferred |= self._default_groups
         changes.written -= self._default_groups
         for group in changes.written:
@@ -175,6 +180,8 @@ class RowRecorder:
         return [port_id]
 
     def _record_binding(self, connection: sa.Connection, row: Any, operation: Operation) -> None:  # noqa: ANN401
+        if row.status == constants.INACTIVE and operation is Operation.DELETE:
+            self._inactive_deletion_port_ids.update(self._read_port(connection, row.port_id))
         # An activation also updates the row that becomes active.
         if row.status == constants.INACTIVE or (not row.host and operation is not Operation.UPDATE):
             return
@@ -226,17 +233,29 @@ class RowRecorder:
             changes.revoked_grants[placement].add(ALL_GRANTS)
         elif port_id in self._rebound_port_ids or has_new_vm:
             changes.written.add(placement)
+        # An inactive binding's host can still forward while the placement that has replaced it is pending.
+        if port_id in self._inactive_deletion_port_ids and journal.select_pending(connection, [placement]):
+            changes.revoked_grants[placement].add(INACTIVE_BINDING_GRANT)
 
     def _derive_vm_changes(
         self, connection: sa.Connection, port: Record, previous_state: PortState, state: PortState
     ) -> None:
         changes, vm = self._changes, Resource(Kind.VM, port["id"])
-        has_additions = not state.list_inputs() <= previous_state.list_inputs()
-        if has_additions:
+        inputs, previous_inputs = state.list_inputs(), previous_state.list_inputs()
+        added_inputs = inputs - previous_inputs
+        if inputs > previous_inputs and added_inputs <= records.read_slaac_addresses(connection, port["id"]):
+            # Neutron has already committed the subnet, so this transaction must be neither refused nor repeated.
+            changes.written.add(vm)
+            return
+        if added_inputs:
             validation.validate_port(connection, port)
+        joined_group_ids = [group_id for group_id in port["security_groups"] if group_id in added_inputs]
+        for policy in set(records.list_resources(connection, Kind.POLICY, joined_group_ids)) - changes.written:
+            if (entry := journal.find_entry(connection, policy)) is None or entry.enforced_revision == 0:
+                changes.unenforced_policies.add(policy)
         if removed_grants := previous_state.grants - state.grants:
             changes.revoked_grants[vm] |= removed_grants if state.grants else {ALL_GRANTS}
-        has_only_lost_grants = removed_grants and not has_additions and state.grants <= previous_state.grants
+        has_only_lost_grants = removed_grants and not added_inputs and state.grants <= previous_state.grants
         (changes.emptied if has_only_lost_grants else changes.written).add(vm)
         unfiltered_policy = Resource.from_project(Kind.POLICY, port["project_id"], UNFILTERED_POLICY_NAME)
         is_attached = unfiltered_policy.id in state.grants - previous_state.grants

@@ -27,7 +27,8 @@ def build_body(connection: sa.Connection, resource: Resource) -> JsonObject | No
 
 
 def build_binding(connection: sa.Connection, port_id: str) -> Binding:
-    is_revoked = bool(journal.read_withheld_grants(connection, Resource(Kind.PLACEMENT, port_id)))
+    placement = Resource(Kind.PLACEMENT, port_id)
+    is_revoked = ALL_GRANTS in journal.read_withheld_grants(connection, placement)[placement]
     return Binding(None) if is_revoked else records.read_binding(connection, port_id)
 
 

@@ -139,10 +139,12 @@ class Hooks:
         connection, call = session.connection(), CURRENT_CALL.get()
         with translate_errors():
             changes: Changes = recorder.derive_changes(connection)
-        for project_id in changes.added_policy_counts + changes.added_rule_counts:
+        project_ids = {policy.tenant or "" for policy in changes.unenforced_policies}
+        for project_id in project_ids.union(changes.added_policy_counts + changes.added_rule_counts):
+            policies = [policy for policy in changes.unenforced_policies if policy.tenant == project_id]
             added_counts = changes.added_policy_counts[project_id], changes.added_rule_counts[project_id]
             options = CallOptions.from_timeout(min(self._timeout_s, QUOTA_TIMEOUT_S))
-            validation.check_quota(connection, self._synchronizer.client, project_id, added_counts, options)
+            validation.check_quota(connection, self._synchronizer.client, project_id, added_counts, policies, options)
         held_revocations = HeldRevocations() if call is None else call.held_revocations
         session.info[COMMIT_KEY] = call, held_revocations, changes
         if missing_grants := held_revocations.find_missing_grants(changes.revoked_grants):

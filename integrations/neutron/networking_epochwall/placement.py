@@ -68,3 +68,13 @@ def plan_step(vm: JsonObject, binding: Binding) -> Step | None:
         # The hosts have recorded the cutover, and Nova has not yet activated the target's binding.
         return None
     return Step("place", {"host": binding.host} | expectation)
+
+
+def plan_removal(vm: JsonObject, binding: Binding) -> Step | None:
+    """Like `plan_step`, but adds no host, which the store can refuse. It unplaces the VM instead of moving it."""
+    step = plan_step(vm, binding)
+    if step is None or step.operation not in ("place", "migration"):
+        return step
+    return (
+        Step("unplace", {"expected_epoch": vm["latest_epoch"]}) if vm.get("host") not in (None, binding.host) else None
+    )

@@ -6,13 +6,15 @@ the step can still arrive, so a writer that has nothing else to do ends the stat
 
 import random
 import time
+from collections.abc import Callable
 
 from . import desired_state, journal
 from .client import RETRY_DELAY_S, CallOptions, Client, DeadlineError, JsonObject, RefusalError
 from .database import run_transaction
-from .placement import Step, describe_state, plan_fence, plan_step
+from .placement import Binding, Step, describe_state, plan_fence, plan_removal, plan_step
 from .resources import Resource
 
+Planner = Callable[[JsonObject, Binding], Step | None]
 # A step is planned again after these, because the VM has changed since it was read.
 SUPERSEDED_STEP_CODES = {
     *("already-decided", "epoch-mismatch", "migration-in-progress", "not-staged"),
@@ -24,27 +26,48 @@ UNCONFIRMED_CODES = SUPERSEDED_STEP_CODES | {"history-replaced", "not-found"}
 
 def enforce_placement(client: Client, resource: Resource, options: CallOptions) -> None:
     """Returns once the hosts enforce the binding that the port had at some time after the call began."""
+    revision = _send_steps(client, resource, options, plan_step, must_confirm=True)
+    # A placement is compared with the VM itself, so it needs no row once it is enforced.
+    run_transaction(journal.remove_entry, resource, revision)
+
+
+def remove_unbound_hosts(client: Client, resource: Resource, options: CallOptions, must_confirm: bool) -> None:
+    """Removes the VM from a host that its binding lacks, and adds no host. The placement stays pending.
+
+    With `must_confirm` it also waits for the earlier steps if it has none to send.
+    """
+    _send_steps(client, resource, options, plan_removal, must_confirm)
+
+
+def _send_steps(client: Client, resource: Resource, options: CallOptions, plan: Planner, must_confirm: bool) -> int:
+    """Returns the revision at which `plan` had no further step."""
     while True:
         # This wait leaves the row alone, so that the worker takes it for old, and binds the port.
         while run_transaction(desired_state.build_binding, resource.id).is_pending:
             if time.monotonic() >= options.deadline:
                 raise DeadlineError(f"port {resource.id} is unbound; neutron-periodic-workers will bind it")
             time.sleep(RETRY_DELAY_S)
-        if _advance_placement(client, resource, options):
-            return
+        if (revision := _advance_placement(client, resource, options, plan, must_confirm)) is not None:
+            return revision
 
 
-def _advance_placement(client: Client, resource: Resource, options: CallOptions) -> bool:
-    """Sends at most one step. Returns whether the placement is enforced."""
+def _advance_placement(
+    client: Client, resource: Resource, options: CallOptions, plan: Planner, must_confirm: bool
+) -> int | None:
+    """Sends at most one step. Returns the placement's revision if none was needed."""
     revision, step_state = run_transaction(journal.begin_placement, resource)
     # The VM is read before the binding, so a step for an outdated binding names an outdated epoch.
     vm = client.find_resource(resource.path, options)
     binding = run_transaction(desired_state.build_binding, resource.id)
     if vm is not None:
         if binding.is_pending:
-            return False
-        step = plan_step(vm, binding)
-        if step is None and (step_state == describe_state(vm) or not _confirm_placement(client, resource, vm, options)):
+            return None
+        step = plan(vm, binding)
+        if (
+            step is None
+            and must_confirm
+            and (step_state == describe_state(vm) or not _confirm_placement(client, resource, vm, options))
+        ):
             step = plan_fence(vm)
         if step is not None:
             if run_transaction(journal.record_step, resource, revision, describe_state(vm)):
@@ -52,10 +75,8 @@ def _advance_placement(client: Client, resource: Resource, options: CallOptions)
             else:
                 # Two writers that begin again at once would keep superseding each other.
                 time.sleep(random.uniform(0, RETRY_DELAY_S))
-            return False
-    # A placement is compared with the VM itself, so it needs no row once it is enforced.
-    run_transaction(journal.remove_entry, resource, revision)
-    return True
+            return None
+    return revision
 
 
 def _send_step(

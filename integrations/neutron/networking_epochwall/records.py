@@ -69,6 +69,14 @@ def list_subnet_port_ids(connection: sa.Connection, subnet_id: str) -> list[str]
     return list(connection.scalars(sa.select(FIXED_IPS.c.port_id).where(FIXED_IPS.c.subnet_id == subnet_id)))
 
 
+def read_slaac_addresses(connection: sa.Connection, port_id: str) -> set[str]:
+    """Returns the port's addresses that Neutron derives from its MAC, and adds without a request."""
+    modes = (constants.IPV6_SLAAC, constants.DHCPV6_STATELESS)
+    is_slaac = SUBNETS.c.ipv6_address_mode.in_(modes) | SUBNETS.c.ipv6_ra_mode.in_(modes)
+    conditions = (FIXED_IPS.c.port_id == port_id, FIXED_IPS.c.subnet_id == SUBNETS.c.id, is_slaac)
+    return set(connection.scalars(sa.select(FIXED_IPS.c.ip_address).where(*conditions)))
+
+
 def read_rules(connection: sa.Connection, condition: sa.ColumnElement[bool]) -> list[Record]:
     """Each rule also has `remote_project_id`, the owner of the group or address group that it names.
 

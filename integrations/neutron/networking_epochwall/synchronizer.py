@@ -57,8 +57,6 @@ class Synchronizer:
         try:
             self._write_resource(resource, options)
         except RefusalError:
-            if resource.kind == Kind.PLACEMENT:
-                raise
             self._write_intersection(resource, options, must_confirm=True)
 
     def read_history(self, options: CallOptions) -> str:
@@ -114,8 +112,11 @@ class Synchronizer:
 
         With `must_confirm` it writes even if there are none, which waits for earlier writes and refuses late ones.
         """
+        if resource.kind == Kind.PLACEMENT:
+            placement_writer.remove_unbound_hosts(self.client, resource, options, must_confirm)
+            return
         min_revision = 0
-        while resource.kind != Kind.PLACEMENT:
+        while True:
             history = self._get_history(options)
             revision, body = run_transaction(_prepare_write, resource, min_revision)
             stored = self.find_stored(resource, options)

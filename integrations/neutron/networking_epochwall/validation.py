@@ -11,6 +11,7 @@ from . import conversion, desired_state, records
 from .client import CallOptions, Client, EpochwallError
 from .conversion import InexpressibleError, Record
 from .errors import EpochwallQuotaExceeded
+from .resources import Resource
 
 LOG = logging.getLogger(__name__)
 SHARED_GROUP_REASON = "a remote group matches only the ports of one project"
@@ -68,11 +69,26 @@ def validate_port(connection: sa.Connection, port: Record) -> None:
 
 
 def check_quota(
-    connection: sa.Connection, client: Client, project_id: str, added_counts: tuple[int, int], options: CallOptions
+    connection: sa.Connection,
+    client: Client,
+    project_id: str,
+    added_counts: tuple[int, int],
+    unenforced_policies: Collection[Resource],
+    options: CallOptions,
 ) -> None:
-    """`added_counts` are the policies and the rules that the transaction adds. During an outage nothing is refused."""
+    """`added_counts` are the policies and the rules that the transaction adds. During an outage nothing is refused.
+
+    What the store lacks of `unenforced_policies` counts as added too.
+    """
+    options = dataclasses.replace(options, tenant=project_id)
+    added_policy_count, added_rule_count = added_counts
     try:
-        usage = client.read_resource(f"/v1/quotas/{project_id}", dataclasses.replace(options, tenant=project_id))
+        usage = client.read_resource(f"/v1/quotas/{project_id}", options)
+        # They are read after the usage, so one that the worker writes meanwhile is not counted twice.
+        for policy in unenforced_policies:
+            stored, body = client.find_resource(policy.path, options), desired_state.build_body(connection, policy)
+            added_policy_count += stored is None
+            added_rule_count += max(0, len(body["rules"] if body else ()) - len(stored["rules"] if stored else ()))
     except EpochwallError as error:
         LOG.warning("The quota of project %s is unknown: %s", project_id, error)
         return
@@ -83,7 +99,7 @@ def check_quota(
     # The store lacks the pending changes, and Neutron lacks the tenant's other policies.
     neutron_counts = records.count_project_usage(connection, project_id)
     for (name, stored_count, limit), added_count, neutron_count in zip(
-        quantities, added_counts, neutron_counts, strict=True
+        quantities, (added_policy_count, added_rule_count), neutron_counts, strict=True
     ):
         if added_count and (count := max(stored_count + added_count, neutron_count)) > limit:
             raise EpochwallQuotaExceeded(reason=f"project {project_id} would have {count} {name}; the limit is {limit}")

@@ -1,5 +1,8 @@
 """A binding is reported only once it is enforced, and a late step cannot undo it."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from cloud.services import run_sql
 from networking_epochwall.client import JsonObject
 from stack import SHORT_TIMEOUT_PORT, TIMEOUT_S, DriverTestCase, create_options
@@ -96,6 +99,55 @@ class PlacementTests(DriverTestCase):
         for profile in ({}, {"other": 1}):
             self.update_port(port, {"binding:host_id": "host-1", "binding:profile": profile})
         self.assertEqual(self.read_vm(port)["epoch"], epoch)
+
+    def test_deletion_of_an_inactive_binding_waits_for_the_pending_activation(self) -> None:
+        port = self.create_port()
+        path = f"ports/{port['id']}/bindings"
+        self.call("POST", path, {"binding": {"host": "host-1"}}, 201)
+        self.update_port(port, {"binding:profile": {"migrating_to": "host-1"}})
+        with self.refuse_path(f"/v1/vms/{port['id']}/migration/cutover"):
+            self.assertEqual(self.send("PUT", f"{path}/host-1/activate", None, SHORT_TIMEOUT_PORT)[0], 503)
+            self.assertEqual(self.send("DELETE", f"{path}/host-0", None, SHORT_TIMEOUT_PORT)[0], 503)
+            self.assertEqual(self.call("GET", f"{path}/host-0")["status"], "INACTIVE")
+        epoch = self.read_vm(port)["migration"]["epoch"]
+        self.call("DELETE", f"{path}/host-0", status=204)
+        self.assertFalse(self.is_gate_open(port, "host-0"))
+        self.assertEqual([self.read_vm(port)[name] for name in ("host", "epoch")], ["host-1", epoch])
+
+    def test_refused_staging_blocks_no_deletion_of_its_binding(self) -> None:
+        port = self.create_port()
+        path, epoch = f"ports/{port['id']}/bindings", self.read_vm(port)["epoch"]
+        self.call("POST", path, {"binding": {"host": "host-1"}}, 201)
+        with self.cordon_host("host-1"):
+            self.update_port(port, {"binding:profile": {"migrating_to": "host-1"}}, 503)
+            self.call("DELETE", f"{path}/host-1", status=204)
+        self.update_port(port, {"binding:profile": {}})
+        self.assertEqual([self.read_vm(port)[name] for name in ("host", "epoch")], ["host-0", epoch])
+
+    def test_refused_placement_closes_the_former_gate(self) -> None:
+        port = self.create_port()
+        with self.cordon_host("host-1"):
+            self.update_port(port, {"binding:host_id": "host-1"}, 503)
+            self.assertFalse(self.is_gate_open(port, "host-0"))
+            self.update_port(port, {"binding:host_id": "host-1"}, 503)
+        self.update_port(port, {"binding:host_id": "host-1"})
+        self.assertEqual(self.read_vm(port)["host"], "host-1")
+
+    @contextmanager
+    def cordon_host(self, host: str) -> Iterator[None]:
+        self.client.enforce_write("PUT", f"/v1/hosts/{host}/cordon", None, create_options())
+        try:
+            yield
+        finally:
+            self.client.enforce_write("DELETE", f"/v1/hosts/{host}/cordon", None, create_options())
+
+    @contextmanager
+    def refuse_path(self, path: str) -> Iterator[None]:
+        self.proxy.refused_paths.add(path)
+        try:
+            yield
+        finally:
+            self.proxy.refused_paths.remove(path)
 
     def try_update(self, port: JsonObject, fields: JsonObject) -> int:
         return self.send("PUT", f"ports/{port['id']}", {"port": fields}, SHORT_TIMEOUT_PORT)[0]

@@ -22,6 +22,35 @@ class RefusalTests(DriverTestCase):
         self.create_port(port_security_enabled=False, status=409)
         self.assert_rules_match(group)
 
+    def test_first_port_counts_its_default_group(self) -> None:
+        self.addCleanup(self.set_quota, max_rules=100, max_policies=100)
+        body = self.build_body("port", network_id=self.network["id"])
+        rule_count = len(self.call("GET", f"security-group-rules?project_id={self.project_id}"))
+        for max_rules, max_policies in ((rule_count - 1, 1), (rule_count, 0)):
+            self.set_quota(max_rules=max_rules, max_policies=max_policies)
+            self.assertEqual(self.call("POST", "ports", body, 409)["type"], "EpochwallQuotaExceeded")
+        self.assertEqual(self.call("GET", f"ports?project_id={self.project_id}"), [])
+        self.set_quota(max_rules=rule_count, max_policies=1)
+        self.call("POST", "ports", body, 201)
+
+    def test_no_port_interrupts_the_creation_of_a_slaac_subnet(self) -> None:
+        group = self.create_group(22)
+        full_port, foreign_port, other_port = (self.create_port(group) for _ in range(3))
+        pairs = ", ".join(
+            f"('{full_port['id']}', '{full_port['mac_address']}', '192.0.2.{index}')" for index in range(255)
+        )
+        run_sql(f"INSERT INTO allowedaddresspairs (port_id, mac_address, ip_address) VALUES {pairs}")
+        self.create_rule(group, 80, remote_group_id=group["id"])
+        run_sql(f"UPDATE ports SET project_id = '{uuid.uuid4().hex}' WHERE id = '{foreign_port['id']}'")
+        self.addCleanup(self.call, "DELETE", f"ports/{foreign_port['id']}", status=204)
+        fields = {"cidr": "2001:db8::/64", "ip_version": 6, "ipv6_address_mode": "slaac", "ipv6_ra_mode": "slaac"}
+        self.create_resource("subnet", 201, network_id=self.network["id"], **fields)
+        for port in (full_port, foreign_port, other_port):
+            self.assertEqual(len(self.call("GET", f"ports/{port['id']}")["fixed_ips"]), 2)
+        self.assertEqual([len(self.read_vm(port)["policies"]) for port in (full_port, other_port)], [0, 1])
+        self.update_port(full_port, {"allowed_address_pairs": []})
+        self.assertTrue(self.is_allowed(full_port, 22))
+
     def test_revocation_succeeds_while_the_rest_is_refused(self) -> None:
         group, other_group = self.create_group(22, 25), self.create_group(443)
         port = self.create_port(group, other_group)
