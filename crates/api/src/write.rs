@@ -154,10 +154,8 @@ impl Attempt<'_> {
 
     async fn stage_attachments(&self, command: &Command) -> std::result::Result<(), StoreError> {
         let store = &self.call.api.store;
-        for preparation in store.plan_attachment_staging(command) {
-            Box::pin(store.stage_bodies(preparation)).await?;
-        }
-        Ok(())
+        let Some(preparation) = store.plan_attachment_staging(command) else { return Ok(()) };
+        Box::pin(store.stage_bodies(preparation)).await
     }
 
     async fn propose_command(&self, command: Command) -> LogResult {

@@ -34,17 +34,8 @@ impl Store {
         self.stage_bodies(Command::PrepareUpload { upload: id }).await
     }
 
-    /// Returns the entries that stage the large policies, sets and groups which `command` brings to hosts.
-    pub fn plan_attachment_staging(&self, command: &Command) -> Vec<Command> {
-        match command {
-            Command::Transact(writes) => {
-                writes.iter().filter_map(|write| self.plan_write_staging(&write.command)).collect()
-            }
-            _ => Vec::from_iter(self.plan_write_staging(command)),
-        }
-    }
-
-    fn plan_write_staging(&self, command: &Command) -> Option<Command> {
+    /// Returns the entry that stages the large policies, sets and groups which `command` brings to hosts, if there are any.
+    pub fn plan_attachment_staging(&self, command: &Command) -> Option<Command> {
         match command {
             Command::PutPolicy { id, rules } => self.plan_reference_staging(id, rules),
             Command::PatchPolicy { id, patch } => self.plan_reference_staging(id, &patch.add),

@@ -152,6 +152,10 @@ pub async fn abort_migration(Extension(call): CallExtension, PathId(id): PathId)
     if !reverts_cutover {
         wait_for_copy_end(&call, &id, Epoch(epoch)).await?;
     }
+    // The source may have released the VM during that wait.
+    if unless_released {
+        check_source_forwards(&call, &id, Epoch(epoch)).await?;
+    }
     let command = match reverts_cutover {
         true => Command::RevertMigration { id: id.clone(), epoch: Epoch(epoch) },
         false => Command::FinishMigration { id: id.clone(), epoch: Epoch(epoch), decision: Decision::Abort },

@@ -1,6 +1,7 @@
 //! Writes several policies and address sets in one entry.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::http::StatusCode;
@@ -13,10 +14,11 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::content::DependencyId;
 use epochwall_state::command::Command;
 use epochwall_state::{Resource, State, TransactionWrite};
+use futures_util::future::try_join_all;
 use tokio::sync::{RwLock, RwLockReadGuard};
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 
-use crate::call::{CallExtension, parse_json_object};
+use crate::call::{Call, CallExtension, parse_json_object};
 use crate::error::{ApiError, Result};
 use crate::index_work::IndexWork;
 use crate::openapi::ChangeResponses;
@@ -26,6 +28,7 @@ use crate::write::Completion;
 
 /// The entry is not uploaded in chunks, so it delays every other write.
 const MAX_TRANSACTION_BYTES: usize = 2 << 20;
+const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The body of a deletion in a transaction.
 #[derive(serde::Deserialize)]
@@ -52,6 +55,8 @@ pub async fn submit_transaction(Extension(call): CallExtension) -> Result<Respon
     let mut subjects = Vec::from_iter(writes.iter().filter_map(|write| write.command.get_dependency_id()));
     subjects.sort();
     subjects.dedup();
+    // This waits for hosts, so it precedes the locks.
+    stage_writes(&call, &writes).await?;
     // An upload of one of them would otherwise begin again after each transaction.
     let locks = Vec::from_iter(subjects.iter().map(|id| call.api.store.get_write_lock(id)));
     let mut awaited_index = 0;
@@ -72,22 +77,37 @@ pub async fn submit_transaction(Extension(call): CallExtension) -> Result<Respon
     call.await_completion(result?, Completion::Acknowledged).await
 }
 
-/// Holds no lock while it waits for the one at `awaited_index`, so that the writers of the others do not wait too.
+/// Stages all writes at once, so that a failed host is waited for once.
+async fn stage_writes(call: &Call, writes: &[TransactionWrite]) -> Result<()> {
+    let store = &call.api.store;
+    let preparations = writes.iter().filter_map(|write| store.plan_attachment_staging(&write.command));
+    let staging = try_join_all(preparations.map(|preparation| store.stage_bodies(preparation)));
+    let detail = "the hosts did not fetch the transaction's large sets and groups within timeout_ms";
+    timeout_at(call.deadline, staging).await.map_err(|_| ApiError::timeout(detail).with_unknown_state())??;
+    Ok(())
+}
+
+/// Releases the other locks if the one at `awaited_index` takes long, so that their writers do not wait for it too. That
+/// timeout doubles with each round, so that writers which alternate cannot starve the caller.
 async fn acquire_read_locks<'a>(
     locks: &'a [Arc<RwLock<()>>],
     awaited_index: &mut usize,
 ) -> Vec<RwLockReadGuard<'a, ()>> {
-    let mut awaited_guard = None;
+    let mut round_timeout = FIRST_LOCK_TIMEOUT;
     loop {
-        let try_lock = |(index, lock): (usize, &'a Arc<RwLock<()>>)| {
-            awaited_guard.take_if(|_| index == *awaited_index).map_or_else(|| lock.try_read().map_err(|_| index), Ok)
+        let acquire_all = async {
+            let mut guards = Vec::new();
+            for (index, lock) in locks.iter().enumerate() {
+                *awaited_index = index;
+                guards.push(lock.read().await);
+            }
+            guards
         };
-        match locks.iter().enumerate().map(try_lock).collect() {
-            Ok(guards) => return guards,
-            Err(index) => *awaited_index = index,
+        if let Ok(guards) = timeout(round_timeout, acquire_all).await {
+            return guards;
         }
-        drop(awaited_guard.take());
-        awaited_guard = Some(locks[*awaited_index].read().await);
+        drop(locks[*awaited_index].read().await);
+        round_timeout *= 2;
     }
 }
 
@@ -163,22 +183,38 @@ fn parse_write(write: &types::TransactionWrite) -> Result<(Id, SourceFields, Tra
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
+    use tokio::time::sleep;
 
     use super::*;
 
-    #[test]
-    fn transaction_holds_no_lock_while_it_waits_for_another() {
-        let (locks, mut awaited_index) = ([Arc::new(RwLock::new(())), Arc::new(RwLock::new(()))], 0);
-        let second_writer = locks[1].try_write().unwrap();
+    fn create_locks() -> [Arc<RwLock<()>>; 2] {
+        [Arc::default(), Arc::default()]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transaction_holds_no_lock_during_a_long_wait_for_another() {
+        let (locks, mut awaited_index) = (create_locks(), 0);
+        let writer = locks[1].try_write().unwrap();
         let mut acquisition = Box::pin(acquire_read_locks(&locks, &mut awaited_index));
-        assert!(acquisition.as_mut().now_or_never().is_none());
-        let first_writer = locks[0].try_write().expect("the first lock is free");
-        drop(second_writer);
-        assert!(acquisition.as_mut().now_or_never().is_none());
-        assert!(locks[1].try_write().is_ok());
-        drop(first_writer);
-        let guards = acquisition.now_or_never().expect("both locks are free");
+        assert!(timeout(2 * FIRST_LOCK_TIMEOUT, &mut acquisition).await.is_err());
+        assert!(locks[0].try_write().is_ok());
+        drop(writer);
+        let guards = acquisition.await;
         assert!(guards.len() == 2 && locks.iter().all(|lock| lock.try_write().is_err()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn continuous_large_writes_do_not_starve_a_transaction() {
+        let locks = create_locks();
+        for lock in [&locks, &locks].into_iter().flatten().cloned() {
+            tokio::spawn(async move {
+                loop {
+                    let _guard = lock.write().await;
+                    sleep(Duration::from_secs(1)).await;
+                }
+            });
+        }
+        sleep(Duration::from_millis(1)).await;
+        assert!(timeout(Duration::from_secs(30), acquire_read_locks(&locks, &mut 0)).await.is_ok());
     }
 }
