@@ -206,7 +206,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn continuous_large_writes_do_not_starve_a_transaction() {
         let locks = create_locks();
-        for lock in [&locks, &locks].into_iter().flatten().cloned() {
+        for lock in [locks.clone(), locks.clone()].concat() {
             tokio::spawn(async move {
                 loop {
                     let _guard = lock.write().await;
