@@ -100,10 +100,12 @@ def main():
                 pool.submit(check_known_issue, case, False, log_directory) for case in KNOWN_ISSUES["deterministic"]
             ]
             concurrent.futures.wait(checks)
-            # These run last, because other load can hide their bugs.
-            checks += [
-                pool.submit(check_known_issue, case, True, log_directory) for case in KNOWN_ISSUES["timing_dependent"]
-            ]
+            # These run last and with more CPUs each, because other load can hide their bugs or starve their set-up.
+            with concurrent.futures.ThreadPoolExecutor(max(1, arguments.jobs // 3)) as small_pool:
+                checks += [
+                    small_pool.submit(check_known_issue, case, True, log_directory)
+                    for case in KNOWN_ISSUES["timing_dependent"]
+                ]
         errors = [error for check in checks if (error := check.result())]
     print(*errors, f"{len(checks)} cases, {len(errors)} unexpected results", sep="\n")
     sys.exit(bool(errors))
